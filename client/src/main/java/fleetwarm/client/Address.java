@@ -33,6 +33,11 @@ public record Address(String host, int port) {
     return parse(text.strip());
   }
 
+  /** Of an IPv4 or IPv6 address as a lookup spells it. */
+  public static Address ofLiteral(String literal, int port) {
+    return new Address(literal.contains(":") ? "[" + literal + "]" : literal, port);
+  }
+
   private static Address parse(String text) {
     int colon = text.lastIndexOf(':');
     String host = text.substring(0, Math.max(colon, 0));

@@ -36,8 +36,14 @@ final class Broadcast {
 
   /** The next call that was answered or failed; null once none is left or the time is up. */
   Call.@Nullable Event next() throws InterruptedException {
+    return nextWithin(Integer.MAX_VALUE);
+  }
+
+  /** The same, and null also after so long. */
+  Call.@Nullable Event nextWithin(int ms) throws InterruptedException {
+    long endNs = Clock.earlier(deadlineNs, Clock.after(ms));
     while (unfinished > 0) {
-      Call.Event event = events.poll(Clock.msUntil(deadlineNs), TimeUnit.MILLISECONDS);
+      Call.Event event = events.poll(Clock.msUntil(endNs), TimeUnit.MILLISECONDS);
       if (event == null) {
         return null;
       }
@@ -47,6 +53,14 @@ final class Broadcast {
       }
     }
     return null;
+  }
+
+  boolean isOver() {
+    return unfinished == 0;
+  }
+
+  boolean isOverdue() {
+    return Clock.msUntil(deadlineNs) == 0;
   }
 
   /** The calls, in the order of the links. */

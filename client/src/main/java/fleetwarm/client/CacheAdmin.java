@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +27,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheAdmin implements AutoCloseable {
   /** What one address said: its status, or else the problem. */
-  public record NodeAnswer(Address address, @Nullable NodeStatus status, String problem) {}
+  public record NodeAnswer(Address address, @Nullable NodeStatus status, String problem) {
+    /** Whether a ready node of another cluster has answered. */
+    public boolean isForeign() {
+      return problem.endsWith(Bearings.FOREIGN);
+    }
+  }
 
   /** If a name leads to a host that hangs, its next one gets a timeout of its own. */
   private static final int MOST_HUNG_HOSTS = 4;
+
+  /** A status asks a name, then its hosts, and then the members whom those name. */
+  private static final int MOST_ROUNDS = 3;
 
   private static final int STRAGGLER_MS = 250;
 
@@ -39,22 +48,22 @@ public final class CacheAdmin implements AutoCloseable {
   private final Links links;
   private final long timeoutMs;
   private final Fetcher fetcher;
+  private boolean isOneCluster;
 
   /** Talks to these addresses and to no others. */
   public CacheAdmin(List<Address> addresses, FleetKey key, Duration timeout) {
-    this(addresses, key, timeout.toMillis());
-    network.approach = Approach.FIXED;
+    this(addresses, key, timeout.toMillis(), Approach.FIXED);
   }
 
   /** Talks to all members of the cache that these addresses lead to. */
   public static CacheAdmin ofMembers(List<Address> addresses, FleetKey key, Duration timeout) {
-    return new CacheAdmin(addresses, key, timeout.toMillis());
+    return new CacheAdmin(addresses, key, timeout.toMillis(), Approach.ANY);
   }
 
-  private CacheAdmin(List<Address> addresses, FleetKey key, long timeoutMs) {
+  private CacheAdmin(List<Address> addresses, FleetKey key, long timeoutMs, Approach approach) {
     this.addresses = addresses;
     this.key = key;
-    network = new Network(addresses, key, new Resolver(), new Meters());
+    network = new Network(addresses, key, approach);
     network.sealer();
     links = Links.inOrder(network);
     this.timeoutMs = timeoutMs;
@@ -93,7 +102,7 @@ public final class CacheAdmin implements AutoCloseable {
         traits, fetcher.fetch(request, Answer.Nearest.class, Clock.after(timeoutMs)));
   }
 
-  /** Asks every address, and returns the answers in their order. */
+  /** Asks every address, and returns the answers in their order. No other cluster's is ready. */
   public List<NodeAnswer> status() throws InterruptedException {
     return status(/* hurries= */ false);
   }
@@ -105,66 +114,87 @@ public final class CacheAdmin implements AutoCloseable {
 
   private List<NodeAnswer> status(boolean hurries) throws InterruptedException {
     links.renew();
-    List<NodeAnswer> answers = statusOfEach(hurries);
-    if (answers.stream().allMatch(answer -> answer.status() == null)) {
-      network.directory.noteFailure();
+    for (int round = 1; ; round++) {
+      List<Call> calls = statusOfEach(hurries);
+      if (calls.stream().anyMatch(call -> statusIn(call) == null)) {
+        network.bearings.noteFailure();
+      }
+      network.directory.learnIfDue(hurries ? STRAGGLER_MS : Inquiry.TIMEOUT_MS);
+      if (round == MOST_ROUNDS || !links.renew()) {
+        return calls.stream().map(this::answerTo).toList();
+      }
     }
-    network.directory.learnIfDue();
-    return links.renew() ? statusOfEach(hurries) : answers;
   }
 
-  private List<NodeAnswer> statusOfEach(boolean hurries) throws InterruptedException {
-    NodeAnswer[] answers = new NodeAnswer[links.size()];
+  private NodeAnswer answerTo(Call call) {
+    Address address = call.link.place.exactly();
+    NodeStatus status = statusIn(call);
+    if (status == null) {
+      return new NodeAnswer(address, null, call.problem());
+    }
+    String objection = objectionTo(call);
+    return objection.isEmpty() || !status.ready()
+        ? new NodeAnswer(address, status, "")
+        : new NodeAnswer(address, null, address + ": " + objection);
+  }
+
+  private String objectionTo(Call answered) {
+    return network.bearings.objectionTo(Objects.requireNonNull(answered.sender()));
+  }
+
+  private static @Nullable NodeStatus statusIn(Call call) {
+    return call.finished() && call.hasAnswer() && call.answer() instanceof NodeStatus told
+        ? told
+        : null;
+  }
+
+  private List<Call> statusOfEach(boolean hurries) throws InterruptedException {
+    Call[] calls = new Call[links.size()];
     List<Link> left = links.all();
     for (int round = 0; round < MOST_HUNG_HOSTS && !left.isEmpty(); round++) {
-      if (askForStatus(left, answers, hurries)) {
+      Broadcast broadcast = new Broadcast(left, new Request.Status(), Clock.after(timeoutMs));
+      broadcast.calls().forEach(call -> calls[call.link.index] = call);
+      if (awaitStatuses(broadcast, hurries)) {
         break;
       }
       left =
           left.stream()
-              .filter(link -> answers[link.index].status() == null)
+              .filter(link -> statusIn(calls[link.index]) == null)
               .filter(Link::hasOtherHost)
               .toList();
     }
-    return List.of(answers);
+    return List.of(calls);
   }
 
   /** Returns whether it has hurried, and so heard enough. */
-  private boolean askForStatus(List<Link> asked, NodeAnswer[] answers, boolean hurries)
-      throws InterruptedException {
+  private boolean awaitStatuses(Broadcast broadcast, boolean hurries) throws InterruptedException {
     List<NodeStatus> heard = new ArrayList<>();
     boolean isEnough = false;
-    Broadcast broadcast = new Broadcast(asked, new Request.Status(), Clock.after(timeoutMs));
-    @Nullable NodeStatus[] statuses = new NodeStatus[links.size()];
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof NodeStatus told) {
-        statuses[event.call().link.index] = told;
         heard.add(told);
-        if (hurries && !isEnough && hasConfirmedMajority(heard)) {
+        if (hurries
+            && !isEnough
+            && objectionTo(event.call()).isEmpty()
+            && completesAConfirmedMajority(told, heard)) {
           isEnough = true;
           broadcast.endWithin(STRAGGLER_MS);
         }
       }
     }
-    for (Call call : broadcast.calls()) {
-      NodeStatus status = statuses[call.link.index];
-      answers[call.link.index] =
-          new NodeAnswer(call.link.address, status, status == null ? call.problem() : "");
-    }
     return isEnough;
   }
 
-  /** A stray node of a smaller cluster is a majority of its own, but not of the addresses. */
-  private boolean hasConfirmedMajority(List<NodeStatus> statuses) {
-    List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses);
-    return !cluster.isEmpty()
-        && NodeStatus.members(cluster, NodeStatus::confirmed)
-            >= Math.max(cluster.get(0).member().majority(), links.size() / 2 + 1);
+  private static boolean completesAConfirmedMajority(NodeStatus last, List<NodeStatus> heard) {
+    return NodeStatus.members(
+            heard, each -> each.confirmed() && Quorum.isSameCluster(each.member(), last.member()))
+        >= last.member().majority();
   }
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */
   public List<Census> census(List<Address> asked) throws InterruptedException {
-    List<Link> chosen = links.all().stream().filter(link -> asked.contains(link.address)).toList();
+    List<Link> chosen =
+        links.all().stream().filter(link -> asked.contains(link.place.exactly())).toList();
     Broadcast broadcast = new Broadcast(chosen, new Request.TakeCensus(), Clock.after(timeoutMs));
     List<Census> censuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
@@ -202,7 +232,17 @@ public final class CacheAdmin implements AutoCloseable {
   private long retireUnless(Hash fingerprint, Function<NodeStatus.Build, String> objections)
       throws IOException, InterruptedException {
     checkMayChange();
+    checkOneCluster();
     return new Retirer(links, timeoutMs).retire(place(fingerprint), objections);
+  }
+
+  /** Throws unless the addresses lead to one cluster alone. Nothing is dropped without this. */
+  public void checkOneCluster() throws RetireException, InterruptedException {
+    String doubt = isOneCluster ? "" : new Inquiry(network, timeoutMs).whyNotOneCluster();
+    if (!doubt.isEmpty()) {
+      throw new RetireException(RetireException.Fate.UNTOUCHED, "nothing is changed, as " + doubt);
+    }
+    isOneCluster = true;
   }
 
   /** Returns once a majority has stored the note, in whichever epoch the build is. */
@@ -224,6 +264,7 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Saves the removal of a pin in the same way. Only the named cluster takes it. */
   public void unpin(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
+    checkOneCluster();
     saveInItsEpoch(build, build.notes().clear(Note.Kind.PIN, cluster));
   }
 

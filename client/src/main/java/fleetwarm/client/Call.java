@@ -7,6 +7,7 @@ import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.Sender;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -40,9 +41,9 @@ final class Call implements Runnable {
   private static final int CONNECT_MS = 3_000;
 
   final Link link;
+  final Request request;
   final long madeNs = System.nanoTime();
 
-  private final Request request;
   private final int silenceMs;
   private final Queue<Event> events;
   private final List<String> tried = new ArrayList<>();
@@ -64,6 +65,7 @@ final class Call implements Runnable {
   private @Nullable Outgoing outgoing;
   private @Nullable Frames frames;
   private @Nullable Answer answer;
+  private volatile @Nullable Sender sender;
 
   /** A call that reports silence after {@code silenceMs}, and keeps waiting. */
   Call(Link link, Request request, long deadlineNs, int silenceMs, Queue<Event> events) {
@@ -150,14 +152,51 @@ final class Call implements Runnable {
   }
 
   /** Takes the response's first frame, which is whole. As the first it fills its buffer. */
-  void openAnswer() {
-    answer = Objects.requireNonNull(outgoing).openAnswer(frames().take());
+  void openAnswer() throws IOException {
+    Answer opened = Objects.requireNonNull(outgoing).openAnswer(frames().take());
+    admit(senderOf(opened));
+    answer = opened;
     if (answer instanceof Answer.Refused refused) {
       note(refused.message());
     }
     if (!(answer instanceof Answer.Segments)) {
       release();
     }
+  }
+
+  private Sender senderOf(Answer opened) throws IOException {
+    Sender told = Objects.requireNonNull(outgoing).sender();
+    if (told != null) {
+      return told;
+    }
+    Connection used = Objects.requireNonNull(connection);
+    told = link.isOfAnInquiry ? Sender.shownBy(opened) : used.sender;
+    if (!link.isOfAnInquiry && (told == null || !told.serves())) {
+      told = new Inquiry(link.network, Inquiry.TIMEOUT_MS).identify(link.address, link.target);
+    }
+    if (told == null) {
+      throw new MalformedException("the answer is of another kind than the request");
+    }
+    used.sender = told;
+    return told;
+  }
+
+  /** Any node may say how it stands. Every other answer counts only from the client's cluster. */
+  private void admit(Sender told) throws IOException {
+    sender = told;
+    Bearings bearings = link.network.bearings;
+    bearings.heard(bearings.reached(link.place, link.target), told, System.nanoTime());
+    if (!(request instanceof Request.Members || request instanceof Request.Status)) {
+      String objection = link.network.directory.objectionTo(told);
+      if (!objection.isEmpty()) {
+        throw new IOException(objection);
+      }
+    }
+  }
+
+  /** Whose the answer is, once that is open. */
+  @Nullable Sender sender() {
+    return sender;
   }
 
   /** Takes a later frame, or one from a relay. The segment is valid until the next is read. */
@@ -189,6 +228,9 @@ final class Call implements Runnable {
         link.network.meters.malformed.incrementAndGet();
       }
       note(Route.describe(cause));
+      if (sender == null) {
+        link.network.bearings.failed(link.place);
+      }
     }
   }
 
@@ -284,7 +326,7 @@ final class Call implements Runnable {
   private @Nullable String lookUp() throws IOException {
     lookingUp = true;
     try {
-      return link.route.next(tried);
+      return link.nextTarget(tried);
     } finally {
       lookingUp = false;
     }
@@ -299,10 +341,6 @@ final class Call implements Runnable {
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
         link.answered(link.network.meters.nowNs() - sentNs);
-        link.network.directory.hint(current.generation(), current.clusterSize());
-        if (silenceMs != UNRACED) { // The others' answers name their member.
-          link.network.directory.strays().check(link.address, current.clusterSize());
-        }
         frames = new Frames(current);
         readAnswerUnlessLarge();
         return;
@@ -355,6 +393,10 @@ final class Call implements Runnable {
     Socket first = own(Sockets.current().tcp());
     link.network.markAsked();
     target = Objects.requireNonNull(target != null ? target : lookUp());
+    if (link.isSplit && (silenceMs != UNRACED || link.isOfAnInquiry)) {
+      target = null;
+      throw new IOException("its hosts are asked one by one from now on");
+    }
     link.target = target;
     try {
       long startNs = System.nanoTime();
@@ -374,7 +416,7 @@ final class Call implements Runnable {
   /** A name may have another address, for which half of the time is left. */
   private int connectMs() {
     int leftMs = Clock.msUntil(deadlineNs);
-    return Math.min(CONNECT_MS, hasName() ? leftMs / 2 : leftMs);
+    return Math.min(CONNECT_MS, hasName() && link.place.host == null ? leftMs / 2 : leftMs);
   }
 
   private Connection connect(Socket socket, String target, int timeoutMs) throws IOException {
@@ -444,6 +486,8 @@ final class Call implements Runnable {
 
   private void note(String cause) {
     problem = cause;
-    link.network.meters.problem = problem();
+    if (!link.isOfAnInquiry && !link.isSplit) {
+      link.network.meters.problem = problem();
+    }
   }
 }

@@ -92,7 +92,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
     } catch (Exception | Error noKey) {
       return; // The cache's client has the same trouble, and says so.
     }
-    Network opened = new Network(known.addresses(), known.key(), new Resolver(), meters);
+    Network opened = new Network(known, new Resolver(), meters);
     Links links = Links.shuffled(opened);
     boolean maySeed = known.key().mayPublish();
     Bidder own = new Bidder(known.fingerprint(), known.cohort(), maySeed, Chance.RANDOM, delayMs);
@@ -138,7 +138,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
       }
     }
     if (answers.isEmpty()) {
-      opened.directory.noteFailure();
+      opened.bearings.noteFailure();
     }
     opened.directory.learnSoonIfDue();
     listener.heard(own.stance());

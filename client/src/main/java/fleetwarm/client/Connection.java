@@ -5,14 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Heartbeat;
-import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Sealer;
+import fleetwarm.protocol.Sender;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The little of HTTP/1.1 that the cache needs: post a frame, read frames. The JDK's own clients
@@ -28,15 +29,16 @@ final class Connection {
   private static final int MAX_HEAD_BYTES = 8_192;
   private static final String STATUS_LINE = "HTTP/1.1 ";
   private static final String CONTENT_LENGTH = "content-length:";
-  private static final String CLUSTER_SIZE = Member.SIZE_HEADER + ":";
   private static final String GENERATION = Roster.GENERATION_HEADER + ":";
+
+  /** Who a node of an earlier release has said it is, until a head shows other members. */
+  @Nullable Sender sender;
 
   private final Socket socket;
   private final DeadlineInput timed;
   private final BufferedInputStream in;
   private int headLeft;
   private long bodyLeft;
-  private int clusterSize;
   private int generation;
 
   Connection(Socket socket) {
@@ -95,8 +97,6 @@ final class Connection {
     timed.setDeadline(deadlineNs);
     headLeft = MAX_HEAD_BYTES;
     bodyLeft = 0;
-    clusterSize = 0;
-    generation = -1;
     String first = readLine();
     if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
       throw new MalformedException("the answer is not HTTP/1.1");
@@ -104,10 +104,10 @@ final class Connection {
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       if (line.regionMatches(true, 0, CONTENT_LENGTH, 0, CONTENT_LENGTH.length())) {
         bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
-      } else if (line.regionMatches(true, 0, CLUSTER_SIZE, 0, CLUSTER_SIZE.length())) {
-        clusterSize = (int) number(line.substring(CLUSTER_SIZE.length()));
       } else if (line.regionMatches(true, 0, GENERATION, 0, GENERATION.length())) {
-        generation = (int) number(line.substring(GENERATION.length()));
+        int told = (int) number(line.substring(GENERATION.length()));
+        sender = told == generation ? sender : null;
+        generation = told;
       }
     }
     return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
@@ -134,16 +134,6 @@ final class Connection {
 
   long bodyLeft() {
     return bodyLeft;
-  }
-
-  /** What the last head said, or 0. */
-  int clusterSize() {
-    return clusterSize;
-  }
-
-  /** What the last head said, or -1. */
-  int generation() {
-    return generation;
   }
 
   Socket socket() {

@@ -1,5 +1,7 @@
 package fleetwarm.client;
 
+import static java.util.Objects.requireNonNull;
+
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -25,6 +27,9 @@ final class Courier {
 
   private static final int LEAST_PATIENCE_MS = 2_000;
 
+  /** For silent nodes that are too few to save. Those that have refused may be ready sooner. */
+  private static final int HOPELESS_MS = 250;
+
   /**
    * Once the nodes have lacked the parts of so many parcels in a row, the next ones bring theirs
    * along, which saves a round trip and sending the code twice. Now and then one still asks.
@@ -36,6 +41,7 @@ final class Courier {
   private final CacheClient.Config config;
   private final Links links;
   private final Directory directory;
+  private final Bearings bearings;
   private final Diagnosis diagnosis;
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
@@ -45,7 +51,8 @@ final class Courier {
     this.config = config;
     links = Links.inOrder(network);
     directory = network.directory;
-    diagnosis = new Diagnosis(links.size(), network.meters, warnings);
+    bearings = network.bearings;
+    diagnosis = new Diagnosis(links.size(), network, warnings);
   }
 
   /** The build's epoch, as far as it is known. */
@@ -95,17 +102,11 @@ final class Courier {
     Request report = new Request.Report(config.fingerprint(), config.cohort(), outcomes);
     Broadcast broadcast = new Broadcast(links.all(), report, patience.begin());
     List<Member> heard = new ArrayList<>();
-    Member[] members = new Member[links.size()];
     long highest = 0;
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Acknowledged ack) {
         diagnosis.heard(event.call().link, ack);
-        members[event.call().link.index] = ack.member();
-        if (!PublishAttempt.isTheCluster(ack.member(), members)) {
-          continue;
-        }
-
         highest = Math.max(highest, ack.epoch());
         if (completesAMajority(ack.member(), heard)) {
           epoch = highest;
@@ -129,16 +130,12 @@ final class Courier {
     followMembers();
     Broadcast broadcast = new Broadcast(links.all(), new Request.Status(), patience.begin());
     List<Member> heard = new ArrayList<>();
-    Member[] members = new Member[links.size()];
     List<NodeStatus> statuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof NodeStatus status
-          && (status.ready() || !onlyReady)) {
-        members[event.call().link.index] = status.member();
-        if (!PublishAttempt.isTheCluster(status.member(), members)) {
-          continue;
-        }
+          && (status.ready() || !onlyReady)
+          && directory.objectionTo(requireNonNull(event.call().sender())).isEmpty()) {
         statuses.add(status);
         if (completesAMajority(status.member(), heard)) {
           return statuses;
@@ -228,12 +225,17 @@ final class Courier {
             : bringsParts ? attempt.wholeRequest() : attempt.request();
     Broadcast broadcast =
         new Broadcast(links.all(), first, patience.begin() + parcel.extraMs * 1_000_000);
+    int willing = links.size();
     while (attempt.state() == PublishAttempt.State.PENDING) {
       Call.Event event = broadcast.next();
       if (event == null) {
         break;
       }
       Call call = event.call();
+      if ((event.kind() == Call.Kind.FAILED || call.answer() instanceof Answer.Refused)
+          && --willing < bearings.majority()) {
+        broadcast.endWithin(HOPELESS_MS);
+      }
       if (event.kind() == Call.Kind.FAILED) {
         attempt.failed();
         continue;

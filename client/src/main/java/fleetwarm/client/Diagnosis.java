@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Diagnosis {
   private final Meters meters;
+  private final Bearings bearings;
   private final Consumer<String> warnings;
 
   /** Who last answered at each address. */
@@ -21,8 +22,9 @@ final class Diagnosis {
   private String noRoom = "";
   private @Nullable Member latest;
 
-  Diagnosis(int addresses, Meters meters, Consumer<String> warnings) {
-    this.meters = meters;
+  Diagnosis(int addresses, Network network, Consumer<String> warnings) {
+    meters = network.meters;
+    bearings = network.bearings;
     this.warnings = warnings;
     members = new Member[addresses];
   }
@@ -67,19 +69,9 @@ final class Diagnosis {
   }
 
   private void tellOfStrayCluster() {
-    int size = 0;
-    for (Member member : members) {
-      if (member != null) {
-        if (PublishAttempt.isTheCluster(member, members)) {
-          return;
-        }
-        size = member.clusterSize();
-      }
-    }
-    if (size > 0 && meters.minority.isEmpty()) {
-      meters.minority =
-          ("only a cluster of " + size + " answers at the cache's " + members.length)
-              + " addresses, so no publish is saved; check its --peers, and --cache";
+    String why = bearings.whyHomeless();
+    if (!why.isEmpty() && meters.minority.isEmpty()) {
+      meters.minority = why + ", so no publish is saved; check --peers, and --cache";
       warnings.accept(meters.minority);
     }
   }

@@ -125,7 +125,7 @@ public final class Estate implements Runnable, AutoCloseable {
 
   private void visit(CacheClient.Config config, @Nullable Chunk profiles)
       throws InterruptedException {
-    Network opened = new Network(config.addresses(), config.key(), new Resolver(), new Meters());
+    Network opened = new Network(config, new Resolver(), new Meters());
     try {
       Fetcher fetcher = new Fetcher(Links.shuffled(opened), 0);
       Courier courier = new Courier(config, opened, new Unheard());

@@ -28,6 +28,18 @@ final class Fetcher {
   /** Throws if every node has failed or refused, or the time is up. */
   <T extends Answer> T fetch(Request request, Class<T> wanted, long deadlineNs)
       throws IOException, InterruptedException {
+    try {
+      return fetchOnce(request, wanted, deadlineNs);
+    } catch (IOException e) {
+      if (!links.hasSplitName()) {
+        throw e;
+      }
+      return fetchOnce(request, wanted, deadlineNs);
+    }
+  }
+
+  private <T extends Answer> T fetchOnce(Request request, Class<T> wanted, long deadlineNs)
+      throws IOException, InterruptedException {
     links.renew();
     if (!links.all().equals(paced)) {
       paced = links.all();

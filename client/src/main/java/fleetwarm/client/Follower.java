@@ -132,8 +132,11 @@ final class Follower implements Runnable {
     try {
       call = ask();
     } catch (IOException nobodyAnswered) {
+      if (links.hasSplitName()) {
+        return 0;
+      }
       network.meters.problem = String.valueOf(nobodyAnswered.getMessage());
-      network.directory.noteFailure();
+      network.bearings.noteFailure();
       inbox.reachable(false);
       return moveOn(PROBE_WIDTH);
     }
@@ -213,7 +216,8 @@ final class Follower implements Runnable {
     if (hasCaughtUp || failures > 0 || desk.warmth.isRevoked()) {
       network.directory.learnSoonIfDue();
     }
-    if (links.renew(connected ? links.all().get(node).address : null)) {
+    if (links.renew(
+        connected ? links.all().get(node).place.exactly() : network.approach.nearest())) {
       pace = new Pace(links.size());
       node = 0;
       failures = 0;

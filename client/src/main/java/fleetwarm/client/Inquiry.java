@@ -1,154 +1,125 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Seating;
+import fleetwarm.protocol.Sender;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Asks some nodes who the members are, and then those whom they name. The answers are sealed like
- * any other. It is used once, by one thread.
+ * Asks every place who is there, and then the members whom they name. Each call takes its answer to
+ * the {@link Bearings}, as any other does. It is used once, by one thread.
  */
 final class Inquiry {
-
-  private static final int STRAGGLER_MS = 100;
+  static final int TIMEOUT_MS = 3_000;
+  static final int STRAGGLER_MS = 100;
 
   private final Network network;
-  private final List<Address> given;
-  private final @Nullable Seating known;
-  private final List<Address> asked = new ArrayList<>();
+  private final List<Place> asked = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
-  private final Map<String, Seating> byAddress = new HashMap<>();
-  private final Request request = Request.Members.ask();
-  private final Broadcast broadcast;
+  private final List<String> problems = new ArrayList<>();
+  private final long timeoutMs;
+  private Broadcast broadcast;
 
-  /** The members' names may be short ones, which only their own search domain completes. */
-  private String domain;
-
-  Inquiry(
-      Network network,
-      List<Address> given,
-      @Nullable Seating known,
-      String domain,
-      long timeoutMs) {
-    this.domain = domain;
+  Inquiry(Network network, long timeoutMs) {
     this.network = network;
-    this.given = given;
-    this.known = known;
-    broadcast = new Broadcast(List.of(), request, Clock.after(timeoutMs));
+    this.timeoutMs = timeoutMs;
+    broadcast = newBroadcast();
   }
 
-  /** Returns an answer with the cache's latest members, or null if no node of it gave one. */
-  @Nullable Seating run(List<Address> present) throws InterruptedException {
+  /** Returns what went wrong at each place that gave no answer. */
+  List<String> run(long sinceNs) throws InterruptedException {
     try {
-      ask(present);
-      ask(given);
-      for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-        if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Seating told) {
-          Address from = event.call().link.address;
-          byAddress.put(from.toString(), told);
-          if (domain.isEmpty() && from.placeIn(given) >= 0) {
-            domain = from.domainAddedTo(Address.parseOne(told.name()));
-          }
-          ask(addressesOf(told));
-          Seating best = best();
-          if (best != null && hasMajorityByName(best)) {
-            broadcast.endWithin(STRAGGLER_MS);
-          }
-        }
+      if (askEverywhere(sinceNs)) {
+        broadcast = newBroadcast();
+        askEverywhere(sinceNs);
       }
-      return best();
+      return problems;
     } finally {
       network.discard(links);
     }
   }
 
-  String domain() {
-    return domain;
-  }
-
-  List<Address> addressesOf(Seating told) {
-    List<Address> addresses = new ArrayList<>();
-    for (String name : told.roster().names()) {
-      addresses.add(Address.parseOne(name).in(domain));
-    }
-    return addresses;
-  }
-
-  /**
-   * False for a client that reaches the members only under other addresses, as through a tunnel.
-   */
-  boolean reachesByName(Seating of) {
-    for (Seating told : byAddress.values()) {
-      if (told.cluster() == of.cluster()
-          && of.roster().seatOf(told.name()) != null
-          && !hasAnswered(told.name(), of)) {
-        return hasMajorityByName(of);
+  /** Returns whether that has ended in a new home, whose members have yet to be asked. */
+  private boolean askEverywhere(long sinceNs) throws InterruptedException {
+    Bearings bearings = network.bearings;
+    do {
+      askAll(bearings.toAsk(sinceNs, Clock.msSince(sinceNs) >= STRAGGLER_MS));
+      if (broadcast.isOver()) {
+        askAll(bearings.toAsk(sinceNs, /* isLate= */ true));
       }
+    } while (awaitMore());
+    if (network.isClosed()) {
+      return false;
+    }
+    for (Call call : broadcast.calls()) {
+      if (!call.finished() || !call.hasAnswer()) {
+        bearings.wasSilent(call.link.place, sinceNs);
+        problems.add(call.problem());
+      }
+    }
+    return bearings.endInquiry(System.nanoTime());
+  }
+
+  private Broadcast newBroadcast() {
+    return new Broadcast(List.of(), Request.Members.ask(), Clock.after(timeoutMs));
+  }
+
+  /** Runs, and returns the empty string if the given addresses lead to one cluster alone. */
+  String whyNotOneCluster() throws InterruptedException {
+    List<String> problems = run(System.nanoTime());
+    String ambiguity = network.bearings.ambiguity();
+    if (!ambiguity.isEmpty() || network.bearings.home() != null) {
+      return ambiguity;
+    }
+    return problems.isEmpty()
+        ? "these nodes have not formed a cluster; see 'fleetwarm status'"
+        : "no node of a cluster has answered (" + String.join("; ", problems) + ")";
+  }
+
+  /** Asks a node of an earlier release, whose other answers do not say whose they are. */
+  Sender identify(Address address, String literal) throws IOException {
+    try {
+      askAll(List.of(new Place(address, literal)));
+      while (awaitMore()) {
+        // The last call has the answer.
+      }
+      Call last = broadcast.calls().get(broadcast.calls().size() - 1);
+      Sender sender = last.sender();
+      if (sender == null) {
+        throw new IOException("it does not say which cluster it is of");
+      }
+      return sender;
+    } catch (InterruptedException e) {
+      throw new IOException("the call was interrupted", e);
+    } finally {
+      network.discard(links);
+    }
+  }
+
+  private void askAll(Iterable<Place> places) {
+    for (Place place : places) {
+      if (!asked.contains(place)) {
+        asked.add(place);
+        Link link = network.linksTo(List.of(place)).get(0);
+        link.isOfAnInquiry = true;
+        links.add(link);
+        broadcast.send(link, Request.Members.ask());
+      }
+    }
+  }
+
+  /** Returns false if there was nothing to wait for. */
+  private boolean awaitMore() throws InterruptedException {
+    if (broadcast.isOver() || broadcast.isOverdue()) {
+      return false;
+    }
+    Call.Event event = broadcast.nextWithin(STRAGGLER_MS);
+    if (event != null
+        && event.call().request instanceof Request.Members
+        && Call.isOfAnEarlierRelease(event.call().problem())) {
+      broadcast.send(event.call().link, new Request.Status());
     }
     return true;
-  }
-
-  private void ask(List<Address> addresses) {
-    for (Address address : addresses) {
-      if (address.placeIn(asked) < 0) {
-        asked.add(address);
-        Link link = network.linksTo(List.of(address)).get(0);
-        links.add(link);
-        broadcast.send(link, request);
-      }
-    }
-  }
-
-  private @Nullable Seating best() {
-    Seating best = null;
-    for (Seating told : byAddress.values()) {
-      if (mayBeTheCache(told) && (best == null || isBetter(told, best))) {
-        best = told;
-      }
-    }
-    return best;
-  }
-
-  /** See {@link PublishAttempt#isTheCluster}. A cluster that has changed may have shrunk. */
-  private boolean mayBeTheCache(Seating told) {
-    return told.cluster() != 0
-        && (told.roster().generation() > 0
-            || PublishAttempt.canHaveMost(told.roster().size(), given.size()));
-  }
-
-  private boolean isBetter(Seating one, Seating other) {
-    return one.cluster() == other.cluster()
-        ? one.roster().generation() > other.roster().generation()
-        : weight(one) > weight(other);
-  }
-
-  /** It stays with a cluster that is there, and else takes that of the most given addresses. */
-  private int weight(Seating of) {
-    if (known != null && known.cluster() == of.cluster() && hasMajorityByName(of)) {
-      return Integer.MAX_VALUE;
-    }
-    int count = 0;
-    for (Address address : given) {
-      Seating told = byAddress.get(address.toString());
-      count += told != null && told.cluster() == of.cluster() ? 1 : 0;
-    }
-    return count;
-  }
-
-  private boolean hasMajorityByName(Seating of) {
-    int count = 0;
-    for (String name : of.roster().names()) {
-      count += hasAnswered(name, of) ? 1 : 0;
-    }
-    return count >= of.roster().majority();
-  }
-
-  private boolean hasAnswered(String name, Seating of) {
-    Seating told = byAddress.get(Address.parseOne(name).in(domain).toString());
-    return told != null && told.cluster() == of.cluster() && told.name().equals(name);
   }
 }

@@ -1,16 +1,20 @@
 package fleetwarm.client;
 
+import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one address: a kept connection, and a thread that runs one {@link Call} at a time and
- * ends when it is idle. One more call may wait, and a newer one takes its place. So a node that
- * hangs, or a name lookup, holds one thread and two calls at most. Any thread may call it.
+ * The way to one {@link Place}: a kept connection, and a thread that runs one {@link Call} at a
+ * time and ends when it is idle. One more call may wait, and a newer one takes its place. So a node
+ * that hangs, or a name lookup, holds one thread and two calls at most. Any thread may call it.
  */
 final class Link implements Runnable {
   private static final int LINGER_MS = 500;
+  private static final int LOOKUP_POLL_MS = 5;
 
   final Network network;
+  final Place place;
   final Address address;
   final int index;
   final Route route;
@@ -27,6 +31,12 @@ final class Link implements Runnable {
   /** The newest call, which may be read on its owner's thread. */
   volatile @Nullable Call latest;
 
+  /** Whether its name has turned out to stand for several places. */
+  volatile boolean isSplit;
+
+  /** It may try a name in vain, which is no problem to tell of. */
+  volatile boolean isOfAnInquiry;
+
   private int promptAnswers;
   private @Nullable Connection idle;
   private @Nullable Call running;
@@ -34,9 +44,10 @@ final class Link implements Runnable {
   private boolean hasThread;
   private boolean closed;
 
-  Link(Network network, Address address, int index) {
+  Link(Network network, Place place, int index) {
     this.network = network;
-    this.address = address;
+    this.place = place;
+    address = place.address;
     this.index = index;
     route = new Route(network.resolver, address.host());
   }
@@ -72,7 +83,46 @@ final class Link implements Runnable {
 
   /** Whether the name has a host besides the last one that is not known to fail. */
   boolean hasOtherHost() {
-    return route.hasOtherThan(target);
+    return !isSplit && route.hasOtherThan(target);
+  }
+
+  /** Looks its name up. Returns the address to connect to, unless all were tried. */
+  @Nullable String nextTarget(List<String> tried) throws IOException {
+    // Each inquiry has new links, and would leave one more thread in a lookup that hangs.
+    while (isOfAnInquiry && place.host == null && place.lookups.get() > 0) {
+      if (!isOpenAfter(LOOKUP_POLL_MS)) {
+        throw new IOException("the name lookup hangs");
+      }
+    }
+    place.lookups.incrementAndGet();
+    try {
+      return lookUp(tried);
+    } finally {
+      place.lookups.decrementAndGet();
+    }
+  }
+
+  private synchronized boolean isOpenAfter(int ms) {
+    Threads.await(this, ms);
+    return !closed;
+  }
+
+  private @Nullable String lookUp(List<String> tried) throws IOException {
+    Bearings bearings = network.bearings;
+    if (place.host == null) {
+      String next = route.next(tried);
+      isSplit = bearings.resolved(place, route.known());
+      return next;
+    } else if (!tried.isEmpty()) {
+      return null;
+    }
+    try {
+      List<String> failed = bearings.failedHostsOf(address);
+      bearings.resolved(place, network.resolver.resolve(address.host(), failed));
+    } catch (IOException noNameService) {
+      // The host is known, and its answer will say whose it is.
+    }
+    return place.host;
   }
 
   /** Notes how long after its request an answer began. */

@@ -6,21 +6,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job's links to all nodes, which follow the {@link Directory}. Any thread may read or close
+ * One job's links to all nodes, which follow the {@link Bearings}. Any thread may read or close
  * them, but only the job's own renews them, between two requests.
  */
 final class Links {
   private final Network network;
   private final boolean isShuffled;
-  private List<Address> addresses;
+  private List<Place> places;
   private volatile List<Link> all;
   private boolean closed;
 
   private Links(Network network, boolean isShuffled) {
     this.network = network;
     this.isShuffled = isShuffled;
-    addresses = network.directory.addresses();
-    all = make(addresses, network.approach.nearest());
+    places = network.bearings.toCall();
+    all = make(places, network.approach.nearest());
   }
 
   static Links inOrder(Network network) {
@@ -40,27 +40,37 @@ final class Links {
     return all.size();
   }
 
+  /** Whether one of them is to a name that has turned out to stand for several places. */
+  boolean hasSplitName() {
+    for (Link link : all) {
+      if (link.isSplit) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether the nodes have changed. */
   boolean renew() {
     return renew(network.approach.nearest());
   }
 
   /** The same, and shuffled links then begin with that address if they have it. */
-  @SuppressWarnings("ReferenceEquality") // The directory keeps its list until that changes.
+  @SuppressWarnings("ReferenceEquality") // The bearings keep their list until that changes.
   synchronized boolean renew(@Nullable Address first) {
-    List<Address> latest = network.directory.addresses();
-    if (latest == addresses || closed) {
+    List<Place> latest = network.bearings.toCall();
+    if (latest == places || closed) {
       return false;
     }
     network.discard(all);
     all = make(latest, first);
-    addresses = latest;
+    places = latest;
     return true;
   }
 
   /** After a request has failed: asks for the members if that may help, and renews the links. */
   boolean lookForOthers() throws InterruptedException {
-    network.directory.noteFailure();
+    network.bearings.noteFailure();
     network.directory.learnIfDue();
     return renew();
   }
@@ -70,11 +80,15 @@ final class Links {
     network.discard(all);
   }
 
-  private List<Link> make(List<Address> to, @Nullable Address first) {
-    List<Address> ordered = new ArrayList<>(to);
+  private List<Link> make(List<Place> to, @Nullable Address first) {
+    List<Place> ordered = new ArrayList<>(to);
     if (isShuffled) {
       Collections.shuffle(ordered, Chance.RANDOM);
-      Collections.swap(ordered, 0, first == null ? 0 : Math.max(0, first.placeIn(ordered)));
+      for (int i = 0; first != null && i < ordered.size(); i++) {
+        if (first.placeIn(List.of(ordered.get(i).exactly())) == 0) {
+          Collections.swap(ordered, 0, i);
+        }
+      }
     }
     return network.linksTo(ordered);
   }

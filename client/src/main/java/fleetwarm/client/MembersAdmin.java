@@ -7,6 +7,7 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Request.Members.Move;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Seating;
+import fleetwarm.protocol.Sender;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +32,6 @@ public final class MembersAdmin {
   private final Consumer<String> progress;
   private final Map<String, Link> links = new HashMap<>();
   private final Map<String, String> problems = new HashMap<>();
-  private String domain = "";
   private long deadlineNs;
   private long quietUntilNs;
   private String awaited = "";
@@ -44,12 +44,11 @@ public final class MembersAdmin {
 
   /** Finds the members, and asks each how it stands. */
   public RollCall list() throws IOException, InterruptedException {
-    List<Address> given = network.directory.addresses();
-    Inquiry inquiry = new Inquiry(network, given, null, domain, timeoutMs);
-    Seating found = inquiry.run(given);
-    domain = inquiry.domain();
-    if (found == null) {
-      String problem = network.meters.problem;
+    String problem = String.join("; ", new Inquiry(network, timeoutMs).run(System.nanoTime()));
+    Sender found = network.bearings.home();
+    if (!network.bearings.whyHomeless().isEmpty()) {
+      throw new IOException(network.bearings.whyHomeless() + "; check --peers, and --cache");
+    } else if (found == null || !found.hasNames()) {
       throw new IOException(
           problem.isEmpty()
               ? "these nodes have not formed a cluster; see 'fleetwarm status'"
@@ -98,6 +97,10 @@ public final class MembersAdmin {
       }
     }
     checkCount(now.roster(), -left.size());
+    String ambiguity = network.bearings.ambiguity();
+    if (!left.isEmpty() && !ambiguity.isEmpty()) {
+      throw new IOException(ambiguity);
+    }
     for (String name : left) {
       now = step(now, now.roster().without(name));
     }
@@ -315,7 +318,7 @@ public final class MembersAdmin {
   }
 
   private Link linkTo(String name) {
-    return network.linksTo(List.of(Address.parseOne(name).in(domain))).get(0);
+    return network.linksTo(List.of(network.bearings.placeOf(name))).get(0);
   }
 
   private String nameOf(Call call) {

@@ -16,10 +16,9 @@ final class Network {
 
   final Meters meters;
   final Resolver resolver;
+  final Approach approach;
+  final Bearings bearings;
   final Directory directory;
-
-  /** Set it before any link is made. */
-  Approach approach = Approach.ANY;
 
   private final FleetKey key;
   private final List<Link> all = new CopyOnWriteArrayList<>();
@@ -31,17 +30,29 @@ final class Network {
   private volatile boolean unanswered;
   private volatile boolean closed;
 
-  Network(List<Address> addresses, FleetKey key, Resolver resolver, Meters meters) {
-    this(addresses, key, resolver, meters, FIRST_SILENCE_MS);
+  Network(CacheClient.Config config, Resolver resolver, Meters meters) {
+    this(config.addresses(), config.key(), config.approach(), resolver, meters, FIRST_SILENCE_MS);
+  }
+
+  Network(List<Address> addresses, FleetKey key, Approach approach) {
+    this(addresses, key, approach, new Resolver(), new Meters(), FIRST_SILENCE_MS);
   }
 
   Network(
-      List<Address> addresses, FleetKey key, Resolver resolver, Meters meters, int firstSilenceMs) {
+      List<Address> addresses,
+      FleetKey key,
+      Approach approach,
+      Resolver resolver,
+      Meters meters,
+      int firstSilenceMs) {
     this.firstSilenceMs = firstSilenceMs;
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("the cache needs at least one address");
     }
-    directory = new Directory(this, List.copyOf(addresses));
+    this.approach = approach;
+    Bearings shared = approach.bearings();
+    bearings = shared != null ? shared : new Bearings(addresses, approach.isFixed());
+    directory = new Directory(this, bearings);
     this.key = key;
     this.resolver = resolver;
     this.meters = meters;
@@ -57,13 +68,13 @@ final class Network {
 
   /** A new link to every address. Each job has its own, so that none waits behind another. */
   List<Link> newLinks() {
-    return linksTo(directory.addresses());
+    return linksTo(bearings.toCall());
   }
 
-  List<Link> linksTo(List<Address> ordered) {
+  List<Link> linksTo(List<Place> ordered) {
     List<Link> links = new ArrayList<>();
-    for (Address address : ordered) {
-      links.add(new Link(this, address, links.size()));
+    for (Place place : ordered) {
+      links.add(new Link(this, place, links.size()));
     }
     all.addAll(links);
     if (closed) {
@@ -98,8 +109,11 @@ final class Network {
 
   /** Whether every node has had its chance and none has reacted, so that an exit need not wait. */
   boolean isKnownSilent() {
-    return !meters.reachable
-        && unansweredMs() >= 2L * firstSilenceMs * directory.addresses().size();
+    return !meters.reachable && unansweredMs() >= 2L * firstSilenceMs * bearings.toCall().size();
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   void close() {

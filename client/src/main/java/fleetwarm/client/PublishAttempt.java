@@ -4,7 +4,6 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
@@ -17,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to save a batch of entries in one epoch: the whole rule for when a publish counts as
  * saved. It does no I/O and knows no clock, so it may take as long as its caller cares to wait.
- * Send {@link #request} to every address, and pass each outcome to {@link #answered} or {@link
- * #failed}. Only the {@link #epoch} carries over to the next attempt. It belongs to one thread at a
- * time.
+ * Send {@link #request} to every address, and pass each answer of the client's own cluster to
+ * {@link #answered}, and any other outcome to {@link #failed}. Only the {@link #epoch} carries over
+ * to the next attempt. It belongs to one thread at a time.
  */
 public final class PublishAttempt {
   public enum State {
@@ -39,10 +38,6 @@ public final class PublishAttempt {
   private final Map<Hash, Chunk> chunks;
   private final long named;
   private final boolean[] sentParts;
-
-  /** The member whose receipt came from each address. */
-  private final @Nullable Member[] members;
-
   private final @Nullable Receipt[] receipts;
   private final Map<Long, Quorum> quorums = new HashMap<>();
   private int unfinished;
@@ -63,7 +58,6 @@ public final class PublishAttempt {
     this.named = epoch;
     this.epoch = epoch;
     this.sentParts = new boolean[addresses];
-    this.members = new Member[addresses];
     this.receipts = new Receipt[addresses];
     this.unfinished = addresses;
   }
@@ -116,30 +110,9 @@ public final class PublishAttempt {
       quorum = new Quorum();
       quorums.put(receipt.epoch(), quorum);
     }
-    members[address] = receipt.member();
     receipts[address] = receipt;
-    decided = quorum.add(receipt) && isTheCluster(receipt.member(), members);
+    decided = quorum.add(receipt);
     epoch = decided ? receipt.epoch() : Math.max(epoch, receipt.epoch());
-  }
-
-  /**
-   * A node with the wrong peers forms a small cluster of its own, under an address of the real one.
-   * So a cluster counts only if it is large enough to have most of the addresses, or has answered
-   * at most of them.
-   *
-   * @param members who answered at each address
-   */
-  public static boolean isTheCluster(Member of, @Nullable Member[] members) {
-    int answered = 0;
-    for (Member other : members) {
-      answered += other != null && Quorum.isSameCluster(other, of) ? 1 : 0;
-    }
-    return canHaveMost(of.clusterSize(), members.length) || 2 * answered > members.length;
-  }
-
-  /** Half will do, but for a lone node: one of two addresses may be one of three members. */
-  static boolean canHaveMost(int clusterSize, int addresses) {
-    return 2 * clusterSize > addresses || (clusterSize > 1 && 2 * clusterSize == addresses);
   }
 
   /** Whether another receipt shows that the process at this address has been replaced. */

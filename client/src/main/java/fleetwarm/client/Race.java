@@ -12,11 +12,14 @@ import java.util.concurrent.TimeUnit;
 /**
  * Gets one request answered by any node. It asks one at a time, and adds the next when that one
  * fails, refuses or stays silent. A silent node stays in the race, so when all nodes are merely
- * slow no work is thrown away. It ends where a {@link Download} begins. It is used once, by one
- * thread.
+ * slow no work is thrown away. While it waits for one, it asks the others again now and then. It
+ * ends where a {@link Download} begins. It is used once, by one thread.
  */
 final class Race {
   private static final int LONGEST_FAVOUR_MS = 1_000;
+
+  /** With as much again at random, a fleet asks no more often than in any other outage. */
+  private static final int AGAIN_MS = 400;
 
   private final List<Link> links;
   private final int first;
@@ -43,7 +46,7 @@ final class Race {
    * Returns how long heartbeats held it, by which the deadline has moved.
    */
   long startOnKeptConnection(Request request, int silenceMs) {
-    Call call = newCall(request, silenceMs);
+    Call call = newCall(nextLink(), request, silenceMs);
     boolean hasStarted = call.startOnKeptConnection();
     long heldNs = call.heldNs();
     deadlineNs += heldNs;
@@ -87,11 +90,20 @@ final class Race {
       throws IOException, InterruptedException {
     int silenceMs = links.get(0).network.firstSilenceMs;
     boolean askNext = calls.isEmpty();
+    List<Link> failed = new ArrayList<>();
+    long againNs = 0;
     for (int ended = 0; ended < Math.max(width, calls.size()); ) {
       boolean overdue = Clock.msUntil(deadlineNs) == 0 && !calls.isEmpty();
       if (askNext && !overdue && calls.size() < links.size()) {
-        Call call = newCall(request, calls.isEmpty() ? silenceMs : 2 * silenceMs);
+        Call call = newCall(nextLink(), request, calls.isEmpty() ? silenceMs : 2 * silenceMs);
         call.link.submit(call);
+      } else if (!overdue
+          && calls.size() >= links.size()
+          && !failed.isEmpty()
+          && Clock.msUntil(againNs) == 0) {
+        Link link = failed.remove(0);
+        link.submit(newCall(link, request, 2 * silenceMs));
+        againNs = afterAPause();
       }
       boolean last = overdue && isNoneAtWork();
       Call.Event event = events.poll(last ? 0 : silenceMs, TimeUnit.MILLISECONDS);
@@ -104,12 +116,16 @@ final class Race {
       } else if (event.kind() == Call.Kind.ANSWERED && mayBe(wanted, event.call())) {
         return favoursTheFirst ? firstOr(event.call(), wanted) : event.call();
       } else {
-        ended += event.kind() == Call.Kind.SILENT ? 0 : 1;
         askNext = event.call().equals(latest);
+        if (event.kind() != Call.Kind.SILENT) {
+          ended++;
+          failed.add(event.call().link);
+          againNs = afterAPause();
+        }
       }
     }
     List<String> problems = new ArrayList<>();
-    for (Call call : calls) {
+    for (Call call : calls.subList(0, Math.min(calls.size(), links.size()))) {
       problems.add(call.problem());
     }
     throw new IOException(String.join("; ", problems));
@@ -147,8 +163,15 @@ final class Race {
     return true;
   }
 
-  private Call newCall(Request request, int silenceMs) {
-    Link link = links.get((first + calls.size()) % links.size());
+  private static long afterAPause() {
+    return Clock.after(AGAIN_MS + (long) Chance.RANDOM.nextInt(AGAIN_MS));
+  }
+
+  private Link nextLink() {
+    return links.get((first + calls.size()) % links.size());
+  }
+
+  private Call newCall(Link link, Request request, int silenceMs) {
     Call call = new Call(link, request, deadlineNs, silenceMs, events);
     calls.add(call);
     return call;

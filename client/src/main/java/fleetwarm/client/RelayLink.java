@@ -130,7 +130,7 @@ final class RelayLink {
     List<Link> others = new ArrayList<>(links);
     for (String name : new String(names, UTF_8).split(",", -1)) {
       for (Link link : links) {
-        if (link.address.toString().equals(name) && others.remove(link)) {
+        if (link.place.exactly().toString().equals(name) && others.remove(link)) {
           ordered.add(link);
         }
       }
@@ -163,7 +163,7 @@ final class RelayLink {
     if (!isPaused) {
       Connection open = connection != null ? connection : connect();
       try {
-        Frames frames = fetch(open, node.address, nonces, index);
+        Frames frames = fetch(open, node.place.exactly(), nonces, index);
         pauses = 0;
         detours = 0;
         return frames;

@@ -4,7 +4,6 @@ import fleetwarm.client.RetireAttempt.State;
 import fleetwarm.client.RetireException.Fate;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Request.Retire.Step;
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Takes {@link RetireAttempt}s to the nodes. It belongs to one thread. */
 final class Retirer {
@@ -24,16 +22,11 @@ final class Retirer {
 
   private final Links links;
   private final long timeoutMs;
-
-  /** Who has last answered at each address. */
-  private @Nullable Member[] members;
-
   private String problem = "";
 
   Retirer(Links links, long timeoutMs) {
     this.links = links;
     this.timeoutMs = timeoutMs;
-    members = new Member[links.size()];
   }
 
   /** See {@link CacheAdmin#retire(Hash, Function)}. */
@@ -41,6 +34,7 @@ final class Retirer {
       throws RetireException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff(); ; Thread.sleep(backoff.nextMs())) {
+      links.renew();
       RetireAttempt attempt = new RetireAttempt(fingerprint, Chance.RANDOM.nextLong(), objections);
       run(attempt);
       if (attempt.state() == State.RETIRED) {
@@ -65,9 +59,8 @@ final class Retirer {
             "the build stays, as retiring needs every member, in touch with all others ("
                 + problem
                 + ")");
-      } else if (links.lookForOthers()) {
-        members = new Member[links.size()];
       }
+      links.lookForOthers();
     }
   }
 
@@ -98,27 +91,19 @@ final class Retirer {
         problem =
             others.isEmpty()
                 ? whyAllAnswersFallShort(request.step())
-                : others.stream().map(this::problemOf).collect(Collectors.joining("; "));
+                : others.stream().map(Retirer::problemOf).collect(Collectors.joining("; "));
         return;
       }
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Retiring told) {
-        Member member = told.receipt().member();
-        members[event.call().link.index] = member;
-        if (PublishAttempt.isTheCluster(member, members)) {
-          others.remove(event.call());
-          attempt.answered(request.step(), told);
-        }
+        others.remove(event.call());
+        attempt.answered(request.step(), told);
       }
     }
     problem = "a member did not hold the build until its vote";
   }
 
-  private String problemOf(Call call) {
-    Member member = members[call.link.index];
-    if (member != null && !PublishAttempt.isTheCluster(member, members)) {
-      return call.link.address + ": " + Strays.describe(member.clusterSize(), members.length);
-    }
+  private static String problemOf(Call call) {
     String problem = call.problem();
     return Call.isOfAnEarlierRelease(problem)
         ? problem + ", as a node of an earlier release does: upgrade every node first"

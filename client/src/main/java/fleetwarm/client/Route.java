@@ -42,6 +42,10 @@ final class Route {
     return best;
   }
 
+  List<String> known() {
+    return known;
+  }
+
   /** Whether the host has an address besides this one that is not known to fail. */
   synchronized boolean hasOtherThan(String literal) {
     for (String other : known) {

@@ -10,8 +10,7 @@ final class Session {
 
   Session(CacheClient.Config config, Desk desk, Resolver resolver) {
     this.config = config;
-    network = new Network(config.addresses(), config.key(), resolver, desk.meters);
-    network.approach = config.approach();
+    network = new Network(config, resolver, desk.meters);
     publisher = new Publisher(config, network, desk);
     variants = new VariantFetcher(config, network, desk);
     follower = new Follower(config, network, desk);

@@ -80,7 +80,7 @@ public final class SignOfLife implements Runnable {
     if (node != null) {
       SignOfLife once =
           new SignOfLife(List.of(node), log, "POST " + path + " HTTP/1.1\r\nContent-Length: 0");
-      once.ask(node, new Route(once.resolver, node.host()));
+      once.ask(node, new Route(once.resolver, node.host()), /* hurries= */ false);
       once.close();
     }
   }
@@ -165,13 +165,13 @@ public final class SignOfLife implements Runnable {
 
   private void keepAsking(Address address) {
     Route route = new Route(resolver, address.host());
-    String problem = ask(address, route);
+    String problem = ask(address, route, /* hurries= */ true);
     if (problem != null) {
       noteProblem(address + ": " + problem);
       Backoff backoff = new Backoff();
       int share = Math.max(1, addresses.size() / PROBE_WIDTH);
       while (pause(share * backoff.nextMs())) {
-        ask(address, route);
+        ask(address, route, /* hurries= */ false);
       }
     }
   }
@@ -185,12 +185,19 @@ public final class SignOfLife implements Runnable {
     return !over;
   }
 
-  /** Tries each address of a name. Returns what went wrong first, or null if one has answered. */
-  private @Nullable String ask(Address address, Route route) {
+  /**
+   * Tries each address of a name. Returns what went wrong first, or null if one has answered.
+   *
+   * @param hurries whether the later ones are also asked while the first is silent
+   */
+  private @Nullable String ask(Address address, Route route, boolean hurries) {
     List<String> tried = new ArrayList<>();
     String firstProblem = null;
     try {
       for (String literal = route.next(tried); literal != null; literal = route.next(tried)) {
+        if (hurries && tried.isEmpty() && route.known().size() > 1) {
+          new NextHost(address, route.known(), 1).start();
+        }
         String problem = ask(address, literal);
         if (problem == null) {
           return null;
@@ -222,6 +229,41 @@ public final class SignOfLife implements Runnable {
       return Route.describe(e);
     } finally {
       disown(socket);
+    }
+  }
+
+  /** Asks one more address of a name, unless an earlier one answers soon. */
+  private final class NextHost implements Runnable {
+    private final Address address;
+    private final List<String> literals;
+    private final int place;
+
+    NextHost(Address address, List<String> literals, int place) {
+      this.address = address;
+      this.literals = literals;
+      this.place = place;
+    }
+
+    void start() {
+      try {
+        Threads.start("probe", this);
+      } catch (OutOfMemoryError noThread) {
+        // It is asked in its turn.
+      }
+    }
+
+    @Override
+    public void run() {
+      try {
+        if (pause(STAGGER_MS)) {
+          if (place + 1 < literals.size()) {
+            new NextHost(address, literals, place + 1).start();
+          }
+          ask(address, literals.get(place));
+        }
+      } catch (OutOfMemoryError e) {
+        // It is asked in its turn.
+      }
     }
   }
 

@@ -20,7 +20,7 @@ class CourierTest extends Fixture {
       node.delayMs = 200;
     }
     nodes.set(2, closing(new FakeNode(key, BUILD, new Member(8, 1, 0))));
-    Network network = new Network(addresses(nodes), key, new Resolver(), new Meters());
+    Network network = new Network(addresses(nodes), key, Approach.ANY);
     closing(network::close);
     CacheClient.Config config = new CacheClient.Config(addresses(nodes), key, BUILD, "");
     courier = new Courier(config, network, warning -> {});

@@ -17,10 +17,12 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
 import fleetwarm.protocol.SegmentWriter;
+import fleetwarm.protocol.Sender;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -63,6 +65,10 @@ final class FakeNode implements AutoCloseable {
   final AtomicInteger sentBytes = new AtomicInteger();
   volatile Fault fault = Fault.NONE;
   volatile long epoch;
+
+  /** The members, or none if their names lead nowhere. */
+  volatile List<Address> peers = List.of();
+
   volatile Consumer<Request> onRequest = request -> {};
 
   /** What a status shows, whatever the feed has. */
@@ -106,6 +112,21 @@ final class FakeNode implements AutoCloseable {
 
   Address address() {
     return new Address("127.0.0.1", server.getLocalPort());
+  }
+
+  private Sender sender() {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < member.clusterSize(); i++) {
+      names.add(
+          peers.isEmpty()
+              ? "127.0.0." + (i + 2) + ":" + server.getLocalPort()
+              : peers.get(i).toString());
+    }
+    return new Sender(
+        member.cluster(),
+        Roster.ofFounders(names),
+        names.get(member.index()),
+        fault != Fault.NOT_READY);
   }
 
   /** Stores an entry, in a segment of its own unless it is to be left out of the pack. */
@@ -208,7 +229,7 @@ final class FakeNode implements AutoCloseable {
     }
     Incoming incoming;
     try {
-      incoming = new Incoming(sealer, body);
+      incoming = new Incoming(sealer, body).answeredBy(this::sender);
     } catch (SealException e) {
       return response(401, new byte[0]);
     }

@@ -83,6 +83,7 @@ abstract class Fixture {
       }
       nodes.add(node);
     }
+    nodes.forEach(node -> node.peers = addresses(nodes));
     return nodes;
   }
 

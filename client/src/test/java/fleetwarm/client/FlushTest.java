@@ -54,7 +54,7 @@ class FlushTest {
 
   private Network network() {
     List<Address> addresses = List.of(new Address("127.0.0.1", 1));
-    return new Network(addresses, FleetKey.generate(), new Resolver(), meters);
+    return new Network(addresses, FleetKey.generate(), Approach.ANY, new Resolver(), meters, 100);
   }
 
   private void hasAnsweredIn(int ms) {

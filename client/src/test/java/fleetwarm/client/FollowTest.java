@@ -317,7 +317,7 @@ class FollowTest extends Fixture {
 
   @Test
   void start_nameLookupHangs_holdsOneThreadAndUsesTheOtherNode() throws Exception {
-    FakeNode node = cluster(1, "a").get(0);
+    FakeNode node = cluster(3, "a").get(0);
     node.fault = Fault.NOT_READY;
     Semaphore lookupsEnd = new Semaphore(0);
     AtomicInteger hanging = new AtomicInteger();

@@ -57,23 +57,6 @@ class PublishAttemptTest {
   }
 
   @Test
-  void state_clusterOfOneAmongThreeAddresses_savesOnlyIfItHasMostOfThem() {
-    Answer alone = ack(new Member(8, 1, 0), EPOCH);
-    attempt.answered(0, alone);
-    assertThat(attempt.state()).isEqualTo(State.PENDING);
-    attempt.answered(1, alone);
-
-    assertThat(attempt.state()).isEqualTo(State.SAVED);
-  }
-
-  @Test
-  void isTheCluster_asManyDeadAddressesAsMembers_holdsButForALoneNode() {
-    assertThat(PublishAttempt.isTheCluster(new Member(7, 3, 0), new Member[6])).isTrue();
-    assertThat(PublishAttempt.isTheCluster(new Member(7, 3, 0), new Member[7])).isFalse();
-    assertThat(PublishAttempt.isTheCluster(new Member(7, 1, 0), new Member[2])).isFalse();
-  }
-
-  @Test
   void state_replacedTwinAcknowledgesLast_isNotCounted() {
     attempt.answered(1, ack(1, EPOCH, 2L, 1L, 1L));
     attempt.answered(0, ack(0, EPOCH, 1L, 1L, 1L));

@@ -109,6 +109,7 @@ class PublishTest extends Fixture {
   @Test
   void publish_oneNodeUnderTwoAddresses_countsOnce() throws Exception {
     FakeNode node = cluster(3, "knows the parts").get(0);
+    node.peers = List.of();
     Publication publication = publish(client(List.of(node, node)), "a");
 
     eventually(() -> node.requests(Request.Publish.class).size() >= 6);
@@ -137,6 +138,7 @@ class PublishTest extends Fixture {
   @ValueSource(ints = {1, 3})
   void publish_addressesNameOneNodeOfThree_saysSo(int copies) throws Exception {
     FakeNode node = cluster(3).get(0);
+    node.peers = List.of();
     CacheClient client = client(Collections.nCopies(copies, node));
     publish(client, "a");
 

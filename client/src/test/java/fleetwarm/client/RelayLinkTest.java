@@ -27,7 +27,10 @@ class RelayLinkTest extends Fixture {
     closing(() -> pause.complete(true));
     Resolver resolver = new Resolver();
     Address nodeAt = serve(FROM_THE_NODE, () -> {});
-    node = new Network(List.of(nodeAt), key, resolver, new Meters()).newLinks().get(0);
+    node =
+        new Network(List.of(nodeAt), key, Approach.ANY, resolver, new Meters(), 100)
+            .newLinks()
+            .get(0);
     node.target = nodeAt.host();
     relay = new RelayLink(serve(FROM_THE_RELAY, () -> pause.join()), resolver);
     closing(relay::end);

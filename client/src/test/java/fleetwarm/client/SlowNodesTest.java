@@ -117,7 +117,8 @@ class SlowNodesTest extends Fixture {
   void requestVariants_nodesDieInALargeAnswer_takesThreeRequests() throws Exception {
     List<Address> addresses = addresses(clusterWhoseFirstTwoAskedDie());
     Desk desk = new Desk(recorder, Desk.standardBudget());
-    Network network = new Network(addresses, key, new Resolver(), desk.meters, PATIENCE_MS);
+    Network network =
+        new Network(addresses, key, Approach.ANY, new Resolver(), desk.meters, PATIENCE_MS);
     closing((AutoCloseable) network::close);
     var config = new CacheClient.Config(addresses, key, BUILD, "mix");
 
@@ -134,7 +135,7 @@ class SlowNodesTest extends Fixture {
     nodes.get(0).fault = Fault.DIES_MID_ANSWER;
     nodes.get(1).fault = Fault.DIES_MID_ANSWER;
     nodes.get(2).delayMs = 1_000;
-    Network network = new Network(addresses(nodes), key, new Resolver(), new Meters());
+    Network network = new Network(addresses(nodes), key, Approach.ANY);
     closing((AutoCloseable) network::close);
     Request request = new Request.FetchName(BUILD, entry.name());
 

@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
             log);
     Service service = new Service(shop, this::standing, InstantSource.system());
     listener =
-        new Server(service, shop, replica::roster, descriptors.connections(), this::onBug)
+        new Server(service, shop, replica::sender, descriptors.connections(), this::onBug)
             .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(
         Replica.TICK_MS,

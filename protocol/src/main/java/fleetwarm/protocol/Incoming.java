@@ -8,12 +8,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's end of one exchange. It answers with the key that the client used. */
 public final class Incoming {
   /** No answer is of this kind. The build's pack key comes next, and then the answer. */
   static final byte PACK_KEY_FOLLOWS = 0;
+
+  /** Nor of this. The {@link Sender} comes next, and then the pack key or the answer. */
+  static final byte SENDER_FOLLOWS = 127;
+
+  private static final int FIRST_REVISION_WITH_SENDERS = 2;
 
   private final Sealer sealer;
   private final int key;
@@ -22,6 +28,7 @@ public final class Incoming {
   private final Scope scope;
   private final boolean isReader;
   private final @Nullable Sealer toHolder;
+  private @Nullable Supplier<Sender> sender;
 
   /**
    * Opens the body of a post: a frame, and after it the name of the service whose key sealed it, if
@@ -77,6 +84,12 @@ public final class Incoming {
         || request instanceof Request.Status;
   }
 
+  /** Has each answer say whose it is by then. Call it before another thread has this. */
+  public Incoming answeredBy(Supplier<Sender> node) {
+    sender = node;
+    return this;
+  }
+
   /** Whether the client has a reader's key, and so never publishes. */
   public boolean isReader() {
     return isReader;
@@ -111,6 +124,9 @@ public final class Incoming {
   /** The body of the response. */
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();
+    if (sender != null && Sealer.revision(body) >= FIRST_REVISION_WITH_SENDERS) {
+      sender.get().write(out.u8(SENDER_FOLLOWS));
+    }
     if (!isOfFirstRevision()
         && request instanceof Request.Follow follow
         && answer instanceof Answer.Segments head

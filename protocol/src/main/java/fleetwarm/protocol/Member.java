@@ -13,7 +13,7 @@ import fleetwarm.codec.ByteWriter;
  * @param index the node's {@link Roster.Seat}, which outlasts a wipe of its disk
  */
 public record Member(long cluster, int clusterSize, int index) {
-  /** The HTTP header with the {@code clusterSize}, for the answers that name no member. */
+  /** The HTTP header with the {@code clusterSize}, which clients of release 5a990681 read. */
   public static final String SIZE_HEADER = "fleetwarm-members";
 
   public int majority() {

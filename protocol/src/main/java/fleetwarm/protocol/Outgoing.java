@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's end of one exchange. Only an answer to this very request opens, so an old
@@ -16,6 +17,8 @@ public final class Outgoing {
 
   /** A node of the first revision names no pack key, and seals segments with the request's. */
   private volatile Sealer segments;
+
+  private volatile @Nullable Sender sender;
 
   public Outgoing(Sealer sealer, int key, Request request) {
     ByteWriter out = new ByteWriter();
@@ -46,13 +49,23 @@ public final class Outgoing {
         derived == null
             ? Conversation.CACHE.openAnswer(sealer, body, frame)
             : derived.own().answers().open(Hash.of(body).bytes(), frame);
-    if (plain.length == 0 || plain[0] != Incoming.PACK_KEY_FOLLOWS) {
-      return Answer.decode(plain);
-    }
     ByteReader in = new ByteReader(plain);
-    in.u8();
-    segments = Sealer.ofPack(in.raw(DerivedKey.BYTES));
+    if (takes(Incoming.SENDER_FOLLOWS, plain, in)) {
+      sender = Sender.read(in);
+    }
+    if (takes(Incoming.PACK_KEY_FOLLOWS, plain, in)) {
+      segments = Sealer.ofPack(in.raw(DerivedKey.BYTES));
+    }
     return Answer.decode(in.raw(in.remaining()));
+  }
+
+  private static boolean takes(byte mark, byte[] plain, ByteReader in) {
+    return in.remaining() > 0 && plain[plain.length - in.remaining()] == mark && in.u8() == mark;
+  }
+
+  /** Whose the opened answer is. A node of an earlier release does not say. */
+  public @Nullable Sender sender() {
+    return sender;
   }
 
   /** Opens a later frame, which {@link Answer.Segments} announced under this nonce. */

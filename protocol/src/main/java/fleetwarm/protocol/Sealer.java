@@ -23,9 +23,10 @@ public final class Sealer {
 
   /**
    * Tells a node which answers the sender can read. It stands in the nonce, where it is
-   * authenticated and a node of an earlier release overlooks it. Releases up to ad5bf258 have 0.
+   * authenticated and a node of an earlier release overlooks it. Releases up to ad5bf258 have 0,
+   * and 5a990681 has 1.
    */
-  private static final long REVISION = 1;
+  private static final long REVISION = 2;
 
   private static final int VERSION_AT = LENGTH_BYTES;
   private static final int KEY_ID_AT = VERSION_AT + 1;

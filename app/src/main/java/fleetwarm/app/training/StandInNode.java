@@ -12,10 +12,12 @@ import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
+import fleetwarm.protocol.Sender;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -62,7 +64,7 @@ final class StandInNode {
       start(); // Another thread takes the next connection.
       InputStream in = new BufferedInputStream(socket.getInputStream());
       while (true) {
-        byte[] body = answer(new Incoming(sealer, readBody(in)));
+        byte[] body = answer(new Incoming(sealer, readBody(in)).answeredBy(this::sender));
         String head = "HTTP/1.1 200 OK\r\nContent-Length: " + body.length + "\r\n\r\n";
         socket.getOutputStream().write(head.getBytes(ISO_8859_1));
         socket.getOutputStream().write(body);
@@ -70,6 +72,11 @@ final class StandInNode {
     } catch (IOException | InterruptedException clientHungUp) {
       // This thread's one connection is over.
     }
+  }
+
+  private Sender sender() {
+    String name = "127.0.0.1:" + listener.getLocalPort();
+    return new Sender(MEMBER.cluster(), Roster.ofFounders(List.of(name)), name, true);
   }
 
   private static byte[] readBody(InputStream in) throws IOException {

@@ -3,7 +3,6 @@ package fleetwarm.node.cli;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
-import fleetwarm.client.PublishAttempt;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -20,7 +19,6 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** What the nodes said of themselves, taken together. */
 record Survey(List<NodeAnswer> answers) {
@@ -49,6 +47,7 @@ record Survey(List<NodeAnswer> answers) {
 
   /** A survey that has seen every pin and every use that any member knows of, ready or not. */
   static Survey ofAll(CacheAdmin admin) throws IOException, InterruptedException {
+    admin.checkOneCluster();
     Survey survey = toChange(admin.status());
     if (!survey.has(Member::clusterSize, any -> true)) {
       throw new IOException(
@@ -92,7 +91,7 @@ record Survey(List<NodeAnswer> answers) {
   /** Whether some ready node is in touch with a majority of its cluster, counting itself. */
   boolean isServing() {
     return statuses().stream()
-        .filter(node -> node.ready() && isOfTheCluster(node))
+        .filter(NodeStatus::ready)
         .anyMatch(
             node ->
                 1 + node.peers().stream().filter(NodeStatus.Peer::reachable).count()
@@ -103,17 +102,7 @@ record Survey(List<NodeAnswer> answers) {
   private boolean has(ToIntFunction<Member> needed, Predicate<NodeStatus> counts) {
     List<NodeStatus> cluster = NodeStatus.ofOneCluster(statuses());
     return !cluster.isEmpty()
-        && isOfTheCluster(cluster.get(0))
         && NodeStatus.members(cluster, counts) >= needed.applyAsInt(cluster.get(0).member());
-  }
-
-  private boolean isOfTheCluster(NodeStatus node) {
-    @Nullable Member[] members = new Member[answers.size()];
-    for (int i = 0; i < members.length; i++) {
-      NodeStatus status = answers.get(i).status();
-      members[i] = status == null ? null : status.member();
-    }
-    return PublishAttempt.isTheCluster(node.member(), members);
   }
 
   private List<NodeStatus> foreign() {
@@ -127,7 +116,7 @@ record Survey(List<NodeAnswer> answers) {
   /** A change must not go to one cluster because of what another has. */
   private static Survey toChange(List<NodeAnswer> answers) throws IOException {
     Survey survey = new Survey(answers);
-    if (survey.foreign().stream().anyMatch(NodeStatus::ready)) {
+    if (answers.stream().anyMatch(NodeAnswer::isForeign)) {
       throw new IOException("--cache names ready nodes of several clusters; name only one's");
     }
     return survey;
@@ -203,7 +192,7 @@ record Survey(List<NodeAnswer> answers) {
           "--cache names only %s of the %s nodes, and no publish is saved without a majority"
               .formatted(named, members.get(0).clusterSize()));
     }
-    if (!foreign().isEmpty()) {
+    if (!foreign().isEmpty() || answers.stream().anyMatch(NodeAnswer::isForeign)) {
       warnings.add("a node has the data folder of another cluster; its builds are left out");
     }
     statuses().stream()

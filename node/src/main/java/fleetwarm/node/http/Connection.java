@@ -269,7 +269,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
     if (type.equals(BYTES)) {
-      Roster roster = routes.roster.get();
+      Roster roster = routes.sender.get().roster();
       response.headers().setInt(Member.SIZE_HEADER, roster.size());
       response.headers().setInt(Roster.GENERATION_HEADER, roster.generation());
     }

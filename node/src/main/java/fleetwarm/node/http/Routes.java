@@ -18,6 +18,7 @@ import fleetwarm.protocol.Relaying;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.SealException;
+import fleetwarm.protocol.Sender;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.Supplier;
 
@@ -27,15 +28,15 @@ final class Routes {
       new Answer.Refused(
           Answer.Reason.INVALID, "the build and the key are not of the same service");
 
-  final Supplier<Roster> roster;
+  final Supplier<Sender> sender;
 
   private final Service service;
   private final Workshop shop;
   private final Metrics metrics;
   private final PeerFrames peerFrames;
 
-  Routes(Service service, Workshop shop, Metrics metrics, Supplier<Roster> roster) {
-    this.roster = roster;
+  Routes(Service service, Workshop shop, Metrics metrics, Supplier<Sender> sender) {
+    this.sender = sender;
     this.service = service;
     this.shop = shop;
     this.metrics = metrics;
@@ -61,7 +62,7 @@ final class Routes {
         }
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET " + Roster.PATH ->
-            responder.text(OK, String.join("\n", roster.get().names()) + "\n");
+            responder.text(OK, String.join("\n", sender.get().roster().names()) + "\n");
         case "GET /ready" -> tellReadiness(responder);
         case "GET /metrics" -> tellMetrics(responder);
         default -> responder.text(NOT_FOUND, "try GET /live, /ready or /metrics\n");
@@ -147,7 +148,7 @@ final class Routes {
   }
 
   private void serveClient(byte[] body, boolean isRelayed, Responder responder) {
-    Incoming incoming = new Incoming(shop.sealer(), body);
+    Incoming incoming = new Incoming(shop.sealer(), body).answeredBy(sender);
     responder.noteKey(body);
     ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
     if (incoming.isInScope()) {

@@ -2,7 +2,7 @@ package fleetwarm.node.http;
 
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Workshop;
-import fleetwarm.protocol.Roster;
+import fleetwarm.protocol.Sender;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -36,14 +36,14 @@ public final class Server extends ChannelInitializer<SocketChannel> {
   public Server(
       Service service,
       Workshop shop,
-      Supplier<Roster> roster,
+      Supplier<Sender> sender,
       int maxConnections,
       Consumer<Throwable> onBug) {
     metrics = new Metrics(shop.room().steps);
     admission = new Admission(maxConnections, metrics.connections, shop.log());
     budget = new BodyBudget(shop.clockMs());
     this.onBug = onBug;
-    routes = new Routes(service, shop, metrics, roster);
+    routes = new Routes(service, shop, metrics, sender);
   }
 
   /** Close the result before the loops, or they complain of connections that come meanwhile. */

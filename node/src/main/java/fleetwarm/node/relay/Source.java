@@ -23,7 +23,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -41,15 +43,24 @@ final class Source {
   record Response(int status, byte[] body) {}
 
   final Address address;
+  final Address name;
 
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final Deque<Channel> idle = new ArrayDeque<>();
   private final Map<Channel, CompletableFuture<Response>> asked = new HashMap<>();
   private volatile InetSocketAddress target;
+  private volatile boolean hasFailed;
+  private boolean isClosed;
   private long receivedBytes;
 
   Source(Address address, EventLoop loop) {
+    this(address, address, loop);
+  }
+
+  /** For one of the hosts of a name. */
+  Source(Address address, Address name, EventLoop loop) {
+    this.name = name;
     this.address = address;
     this.loop = loop;
     target = InetSocketAddress.createUnresolved(address.host(), address.port());
@@ -58,10 +69,27 @@ final class Source {
 
   /** It can hang, so another thread must call it. */
   void lookUp() {
-    InetSocketAddress found = new InetSocketAddress(address.host(), address.port());
-    if (!found.isUnresolved()) {
-      target = found;
+    List<InetAddress> found = hostsOf(address);
+    if (!found.isEmpty()) {
+      int place = target.isUnresolved() ? -1 : found.indexOf(target.getAddress());
+      place = place < 0 || hasFailed ? (place + 1) % found.size() : place;
+      target = new InetSocketAddress(found.get(place), address.port());
+      hasFailed = false;
     }
+  }
+
+  /** None if the name does not resolve. It can hang too. */
+  static List<InetAddress> hostsOf(Address address) {
+    try {
+      return List.of(InetAddress.getAllByName(address.host()));
+    } catch (UnknownHostException e) {
+      return List.of();
+    }
+  }
+
+  /** Has the next lookup turn to another address of its name. */
+  void failed() {
+    hasFailed = true;
   }
 
   CompletableFuture<Response> get(String path) {
@@ -69,7 +97,7 @@ final class Source {
       return CompletableFuture.failedFuture(new IOException("unknown host " + address.host()));
     }
     HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
-    request.headers().set(HttpHeaderNames.HOST, address.toString());
+    request.headers().set(HttpHeaderNames.HOST, name.toString());
     CompletableFuture<Response> response = new CompletableFuture<>();
     ChannelFuture open =
         idle.isEmpty() ? bootstrap.connect(target) : idle.pop().newSucceededFuture();
@@ -95,6 +123,12 @@ final class Source {
   /** Fails all open requests. */
   void abort() {
     List.copyOf(asked.keySet()).forEach(this::drop);
+  }
+
+  /** Lets the open requests end, and keeps no connection. */
+  void close() {
+    isClosed = true;
+    List.copyOf(idle).forEach(this::drop);
   }
 
   private void drop(Channel socket) {
@@ -138,7 +172,7 @@ final class Source {
         drop(context.channel());
         return;
       }
-      if (HttpUtil.isKeepAlive(got)) {
+      if (HttpUtil.isKeepAlive(got) && !isClosed) {
         idle.push(context.channel());
       } else {
         drop(context.channel());

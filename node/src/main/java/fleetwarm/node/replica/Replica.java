@@ -16,6 +16,7 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Request.Members.Move;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Seating;
+import fleetwarm.protocol.Sender;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +42,8 @@ public final class Replica {
   private final Intake intake;
   private final Retirements retirements;
   private final BallotBox ballots;
-  private volatile Roster roster;
+  private Roster roster;
+  private volatile Sender sender;
   private @Nullable Gossip gossip;
 
   /**
@@ -61,6 +63,7 @@ public final class Replica {
     retirements = new Retirements(self, store, rounds, host);
     ballots = new BallotBox(store);
     roster = self.members().roster();
+    sender = introduction();
   }
 
   /** Reads that are waiting need rounds of the new generation. */
@@ -68,9 +71,19 @@ public final class Replica {
     roster = self.members().roster();
     rounds.followMembers();
     rounds.drawTicket();
+    sender = introduction();
   }
 
   /** Any thread may call this. */
+  public Sender sender() {
+    return sender;
+  }
+
+  private Sender introduction() {
+    long cluster = self.standing() == Standing.FORMING ? Identity.NONE : self.identity().cluster();
+    return new Sender(cluster, roster, self.members().selfName(), standing().isReady());
+  }
+
   public Roster roster() {
     return roster;
   }
@@ -98,6 +111,7 @@ public final class Replica {
     if (self.hasStarted()) {
       retirements.advance();
       catchUp.advance();
+      sender = introduction();
       barriers.advance();
       rounds.tick();
     }
@@ -248,7 +262,7 @@ public final class Replica {
   private Seating seating(List<Ballot> cast, boolean isCaughtUp) {
     Identity identity = self.identity();
     return new Seating(
-        self.standing() == Standing.FORMING ? Identity.NONE : identity.cluster(),
+        introduction().cluster(),
         roster,
         self.members().selfName(),
         identity.runs().current(),

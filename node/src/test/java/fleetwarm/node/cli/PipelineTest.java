@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Address;
+import fleetwarm.client.Approach;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.node.LocalCluster;
@@ -353,15 +354,20 @@ class PipelineTest {
   @Test
   void minorityOfAddresses_ofAnInstanceOrOfTheTool_showsInStatusAndMetrics() throws Exception {
     cluster.startAll();
-    // With fewer addresses than members, both would ask for the others.
     String thrice = String.join(",", Collections.nCopies(3, cluster.names.get(0)));
-    try (CacheClient lone = start(Address.parseList(thrice), BUILD, "")) {
+    var config = new CacheClient.Config(Address.parseList(thrice), cluster.key, BUILD, "");
+    try (CacheClient lone = CacheClient.startWithoutReceiving(config.through(Approach.FIXED))) {
       lone.publish("r", 1, new byte[1], List.of());
       LocalCluster.await("a warning", () -> run("status").out().contains("names a minority"));
       assertThat(metrics(0)).containsPattern("(?m)^fleetwarm_node_minority_seen\\w+ [1-9]");
     }
+    try (CacheAdmin admin =
+        new CacheAdmin(config.addresses(), cluster.key, Duration.ofMillis(PATIENCE_MS))) {
+      assertThat(new Survey(admin.status()).warnings())
+          .anyMatch(line -> line.contains("names only 1 of the 3 nodes"));
+    }
     assertThat(CommandsTest.run("status", "--cache=" + thrice, keyOption()).out())
-        .contains("names only 1 of the 3 nodes");
+        .contains(cluster.names);
   }
 
   @Test

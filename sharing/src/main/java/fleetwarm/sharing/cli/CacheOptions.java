@@ -2,6 +2,7 @@ package fleetwarm.sharing.cli;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.Approach;
+import fleetwarm.client.Bearings;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.codec.MalformedException;
@@ -37,6 +38,7 @@ public final class CacheOptions {
   private volatile @Nullable FleetKey lastKey;
   private @Nullable Run seeding;
   private volatile @Nullable Address nearest;
+  private @Nullable Bearings bearings;
 
   public CacheOptions() {
     this(new Variables());
@@ -86,8 +88,11 @@ public final class CacheOptions {
     nearest = node;
   }
 
-  public Approach approach() {
-    return new Approach(nearest, relay);
+  public synchronized Approach approach() {
+    if (bearings == null) {
+      bearings = new Bearings(addresses);
+    }
+    return new Approach(nearest, relay, /* isFixed= */ false, bearings);
   }
 
   public boolean namesACache() {

@@ -1,0 +1,263 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Sender;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a process knows of its cache: which cluster that is, who the members are, and where they
+ * answer. Nothing else in a client decides these. Clients that follow each other in one process
+ * share it through their {@link Approach}. It does no I/O and is handed the time. Any thread may
+ * call it, and those that wait on it are woken by each answer.
+ */
+public final class Bearings {
+  /** How much reason there is to ask all places. */
+  enum Doubt {
+    NONE,
+    SOME,
+    URGENT
+  }
+
+  static final String FOREIGN = "it is of another cluster; check its --peers, and --cache";
+
+  private static final String SEVERAL = "the cache's addresses lead to several clusters";
+
+  private final Places places;
+  private final Allegiance allegiance;
+  private final boolean isFixed;
+  private volatile List<Place> toCall;
+  private Doubt doubt = Doubt.NONE;
+
+  /** For clients that are all given these addresses. */
+  public Bearings(List<Address> addresses) {
+    this(addresses, /* isFixed= */ false);
+  }
+
+  /** See {@link Approach#isFixed}. */
+  Bearings(List<Address> addresses, boolean isFixed) {
+    this.isFixed = isFixed;
+    places = new Places(List.copyOf(addresses));
+    allegiance = new Allegiance(places);
+    toCall = places.asGiven();
+  }
+
+  /** It stays the same list until other places are to be called. */
+  List<Place> toCall() {
+    return toCall;
+  }
+
+  /** See {@link Allegiance#home}. */
+  synchronized @Nullable Sender home() {
+    return allegiance.home();
+  }
+
+  /** How many nodes it takes to save, or 0 if that is not known. */
+  synchronized int majority() {
+    Sender home = allegiance.home();
+    return home == null ? 0 : home.roster().majority();
+  }
+
+  synchronized void heard(Place place, Sender sender, long nowNs) {
+    Sender before = allegiance.home();
+    boolean isNews = place.hasFailed || !isAlike(place.heard, sender);
+    place.heard = sender;
+    place.heardNs = nowNs;
+    place.hasFailed = false;
+    allegiance.heard(sender, nowNs);
+    Sender home = allegiance.home();
+    boolean hasChanged = home != null && !isAlike(before, home);
+    if (isNews || hasChanged) {
+      update();
+    }
+    if (before != null && hasChanged) {
+      raise(Doubt.URGENT);
+    } else if (sender.cluster() != 0 && (home == null || !sender.isOfTheClusterOf(home))) {
+      boolean mayDecide = home == null ? isNews : allegiance.successor(nowNs) != null;
+      raise(mayDecide ? Doubt.URGENT : Doubt.SOME);
+    }
+    notifyAll();
+  }
+
+  synchronized void failed(Place place) {
+    if (!place.hasFailed) {
+      place.hasFailed = true;
+      update();
+    }
+  }
+
+  /** Notes that a place has let a question of that time go unanswered. */
+  synchronized void wasSilent(Place place, long sinceNs) {
+    if (place.heard == null || place.heardNs - sinceNs < 0) {
+      failed(place);
+    }
+  }
+
+  /** Takes a lookup. Returns whether the name has turned out to stand for several places. */
+  synchronized boolean resolved(Place place, List<String> literals) {
+    if (place.host != null || literals.size() > 1) {
+      places.resolved(place.address, literals);
+      update();
+    }
+    return places.isSplit(place);
+  }
+
+  /** The place that a call has reached, which may have begun before its name was looked up. */
+  synchronized Place reached(Place called, String literal) {
+    if (places.isSplit(called)) {
+      for (Place place : places.given()) {
+        if (literal.equals(place.host) && place.address.port() == called.address.port()) {
+          return place;
+        }
+      }
+    }
+    return called;
+  }
+
+  synchronized List<String> failedHostsOf(Address name) {
+    return places.failedHostsOf(name);
+  }
+
+  /** A request has failed. That is a reason to ask only if it has left some place out. */
+  synchronized void noteFailure() {
+    if (!toCall.containsAll(places.all(isFixed ? null : allegiance.home()))) {
+      raise(Doubt.SOME);
+    }
+  }
+
+  synchronized Doubt doubt() {
+    return doubt;
+  }
+
+  synchronized void raise(Doubt least) {
+    doubt = least.compareTo(doubt) > 0 ? least : doubt;
+  }
+
+  synchronized void beginInquiry() {
+    doubt = Doubt.NONE;
+  }
+
+  /**
+   * Where an inquiry that began then should ask.
+   *
+   * @param isLate whether the places that are in use have had their chance
+   */
+  synchronized Set<Place> toAsk(long sinceNs, boolean isLate) {
+    Set<Place> all = places.given();
+    all.addAll(toCall);
+    Ways ways = ways();
+    if (ways != null && (isLate || ways.prefersNames())) {
+      for (String member : ways.unheardSince(sinceNs)) {
+        all.addAll(places.named(member));
+      }
+    }
+    return all;
+  }
+
+  /** Whether all members have answered since then, or else a majority. */
+  synchronized boolean hasHeard(boolean all, long sinceNs) {
+    Sender home = allegiance.home();
+    if (home == null || !home.hasNames()) {
+      return false;
+    }
+    int unheard = new Ways(places, home).unheardSince(sinceNs).size();
+    return unheard <= (all ? 0 : home.roster().size() - home.roster().majority());
+  }
+
+  /**
+   * Every place of {@link #toAsk} has answered, failed or been silent. Returns whether the home is
+   * new.
+   */
+  synchronized boolean endInquiry(long nowNs) {
+    boolean isNew = allegiance.conclude(nowNs);
+    update();
+    notifyAll();
+    return isNew;
+  }
+
+  /** Where to call a node by its own name, member or not. There must be a home with names. */
+  synchronized Place placeOf(String name) {
+    Sender home = Objects.requireNonNull(allegiance.home());
+    Place best = new Ways(places, home).bestOf(name);
+    return best != null ? best : places.likeliest(name, home);
+  }
+
+  /** Why that node's answers do not count, or the empty string if they do. */
+  synchronized String objectionTo(Sender sender) {
+    Sender home = allegiance.home();
+    if (sender.cluster() == 0 || (home != null && sender.isOfTheClusterOf(home))) {
+      return "";
+    }
+    return home != null
+        ? FOREIGN
+        : ("it is of a cluster of " + sender.roster().size() + ", but the cache has ")
+            + (places.given().size() + " addresses; check its --peers, and --cache");
+  }
+
+  /** Why there is no home though a cluster has answered, or the empty string. */
+  synchronized String whyHomeless() {
+    for (Place place : places.given()) {
+      if (allegiance.home() == null && place.heard != null && place.heard.cluster() != 0) {
+        return elsewhere(place.heard).isEmpty()
+            ? ("only a cluster of " + place.heard.roster().size() + " answers at the cache's ")
+                + (places.given().size() + " addresses")
+            : SEVERAL;
+      }
+    }
+    return "";
+  }
+
+  /** Why nothing may be dropped at these addresses, or the empty string. Ask all of them first. */
+  synchronized String ambiguity() {
+    Sender home = allegiance.home();
+    String why = whyHomeless();
+    if (home != null && !elsewhere(home).isEmpty()) {
+      why = SEVERAL + ", to another one at " + String.join(",", elsewhere(home));
+    } else if (home != null && !allegiance.isMeant(home)) {
+      why = "most of the cache's addresses do not answer, and may be another cluster's";
+    }
+    return why.isEmpty() ? "" : why + "; name only one cluster's members in --cache";
+  }
+
+  private List<String> elsewhere(Sender cluster) {
+    List<String> addresses = new ArrayList<>();
+    for (Place place : places.given()) {
+      if (!place.hasFailed && place.hasLedToAnotherThan(cluster)) {
+        addresses.add(place.exactly().toString());
+      }
+    }
+    return addresses;
+  }
+
+  private void update() {
+    Sender home = allegiance.home();
+    if (home != null) {
+      places.assignTo(home);
+    }
+    Ways ways = ways();
+    List<Place> latest = ways == null ? places.asGiven() : ways.toCall();
+    if (!latest.equals(toCall)) {
+      toCall = latest;
+    }
+    if (home != null && allegiance.isProvisional()) {
+      raise(Doubt.SOME);
+    } else if (ways != null && !ways.lacking().isEmpty()) {
+      noteFailure();
+    }
+  }
+
+  private @Nullable Ways ways() {
+    Sender home = allegiance.home();
+    return isFixed || home == null || !home.hasNames() ? null : new Ways(places, home);
+  }
+
+  /** A record's equals would take a cold JVM tens of milliseconds. */
+  private static boolean isAlike(@Nullable Sender one, Sender other) {
+    return one != null
+        && one.cluster() == other.cluster()
+        && one.roster().generation() == other.roster().generation()
+        && one.name().equals(other.name());
+  }
+}
