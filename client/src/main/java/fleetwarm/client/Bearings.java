@@ -108,7 +108,7 @@ public final class Bearings {
   synchronized Place reached(Place called, String literal) {
     if (places.isSplit(called)) {
       for (Place place : places.given()) {
-        if (literal.equals(place.host) && place.address.port() == called.address.port()) {
+        if (literal.equals(place.host) && called.address.placeIn(List.of(place.address)) == 0) {
           return place;
         }
       }

@@ -7,8 +7,10 @@ import fleetwarm.protocol.Request.Members.Move;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Seating;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * One attempt to choose the next generation's members. It does no I/O and knows no clock. Send
@@ -19,6 +21,10 @@ import java.util.random.RandomGenerator;
  * and reads all ballots. It then saves one with a proposal, and reads again. It stops at any higher
  * number, and must take over the proposal with the highest number that it has seen. Of two
  * attempts, one therefore sees the other, and no two rosters are chosen for one generation.
+ *
+ * <p>A proposal that too few nodes have stored may show up at any later time. An attempt {@link
+ * #toKeep} the members that has seen none rules that out: it claims the very next number too, which
+ * tells later attempts that nothing below it was chosen.
  *
  * <p>Only nodes that have caught up in their generation take ballots. So when the next is chosen, a
  * majority has all that was saved before this one, and nothing more can be saved there.
@@ -31,7 +37,9 @@ public final class ChangeAttempt {
     /** The {@link #roster} that it would have to propose is not viable. It has proposed nothing. */
     HELD_BACK,
     /** A node has gone on to a later {@link #roster}, which need not be the wanted one. */
-    OVER
+    OVER,
+    /** No change that was begun before this attempt will ever be made. */
+    KEPT
   }
 
   private enum Phase {
@@ -39,7 +47,8 @@ public final class ChangeAttempt {
     LOOK(Move.COUNT),
     PROPOSE(Move.CAST),
     CHECK(Move.COUNT),
-    ENACT(Move.ENACT);
+    ENACT(Move.ENACT),
+    CLOSE(Move.CAST);
 
     final Move step;
 
@@ -65,10 +74,21 @@ public final class ChangeAttempt {
    * @param isViable whether enough of some members are up for them to serve
    */
   public ChangeAttempt(long cluster, Roster wanted, long number, Predicate<Roster> isViable) {
+    this(cluster, wanted.generation() - 1, wanted, number, isViable);
+  }
+
+  /** One that wants no change. It still has to finish any that it finds proposed. */
+  public static ChangeAttempt toKeep(
+      long cluster, Roster present, long number, Predicate<Roster> isViable) {
+    return new ChangeAttempt(cluster, present.generation(), present, number, isViable);
+  }
+
+  private ChangeAttempt(
+      long cluster, int generation, Roster wanted, long number, Predicate<Roster> isViable) {
     this.cluster = cluster;
     this.number = number;
     this.isViable = isViable;
-    generation = wanted.generation() - 1;
+    this.generation = generation;
     roster = wanted;
     highest = number;
   }
@@ -80,6 +100,9 @@ public final class ChangeAttempt {
 
   /** No two phases have equal requests, so a late answer is not taken for the next. */
   public Members request() {
+    if (phase == Phase.CLOSE) {
+      return new Members(phase.step, cluster, generation, number + 1, null);
+    }
     boolean hasProposal = phase.compareTo(Phase.PROPOSE) >= 0;
     return new Members(phase.step, cluster, generation, number, hasProposal ? roster : null);
   }
@@ -90,6 +113,11 @@ public final class ChangeAttempt {
 
   public Roster roster() {
     return roster;
+  }
+
+  /** Whether some node may have stored its proposal. */
+  public boolean hasProposed() {
+    return roster.generation() > generation && phase.compareTo(Phase.PROPOSE) >= 0;
   }
 
   /** The highest number that it has seen. */
@@ -108,12 +136,21 @@ public final class ChangeAttempt {
       count(told.ballots());
     } else if (asked.equals(request()) && phase.step == Move.CAST && quorum.add(told.receipt())) {
       quorum = new Quorum();
+      state = phase == Phase.CLOSE ? State.KEPT : state;
       phase = phase == Phase.CLAIM ? Phase.LOOK : Phase.CHECK;
     }
   }
 
+  private static long lastClosed(List<Ballot> ballots) {
+    Set<Long> numbers = ballots.stream().map(Ballot::number).collect(Collectors.toSet());
+    return numbers.stream()
+        .filter(each -> numbers.contains(each + 1))
+        .max(Long::compare)
+        .orElse(0L);
+  }
+
   private void count(List<Ballot> ballots) {
-    long highestProposal = 0;
+    long highestProposal = lastClosed(ballots);
     for (Ballot ballot : ballots) {
       highest = Math.max(highest, ballot.number());
       Roster proposal = ballot.proposal();
@@ -126,6 +163,8 @@ public final class ChangeAttempt {
       state = State.OUTBID;
     } else if (phase == Phase.CHECK) {
       phase = Phase.ENACT;
+    } else if (roster.generation() == generation) {
+      phase = Phase.CLOSE;
     } else if (isViable.test(roster)) {
       phase = Phase.PROPOSE;
     } else {

@@ -35,6 +35,9 @@ public final class MembersAdmin {
   private long deadlineNs;
   private long quietUntilNs;
   private String awaited = "";
+  private boolean isAdding;
+  private boolean hasStepped;
+  private boolean hasProposed;
 
   MembersAdmin(Network network, long timeoutMs, Consumer<String> progress) {
     this.network = network;
@@ -65,14 +68,19 @@ public final class MembersAdmin {
   /** Returns once all of them vote. Each copies the entries before the first is added. */
   public RollCall add(List<String> names, Duration patience)
       throws IOException, InterruptedException {
-    RollCall now = begin(patience);
-    List<String> left = new ArrayList<>(names);
-    left.removeAll(now.roster().names());
-    checkCount(now.roster(), left.size());
-    for (; !left.isEmpty(); left.remove(0)) {
-      now = awaitGuests(now, left);
-      String name = left.get(0);
-      now = step(now, now.roster().with(name, requireNonNull(now.answers().get(name)).run()));
+    RollCall now = begin(/* adds= */ true, patience);
+    for (boolean isClosed = false;
+        !isClosed || !now.roster().names().containsAll(names);
+        isClosed = true) {
+      List<String> left = new ArrayList<>(names);
+      left.removeAll(now.roster().names());
+      checkCount(now.roster(), left.size());
+      Roster wanted = now.roster();
+      if (!left.isEmpty()) {
+        now = awaitGuests(now, left);
+        wanted = wanted.with(left.get(0), requireNonNull(now.answers().get(left.get(0))).run());
+      }
+      now = step(now, wanted, names);
     }
     return finish(now, names);
   }
@@ -84,30 +92,56 @@ public final class MembersAdmin {
    */
   public RollCall remove(List<String> names, boolean mayBeUnknown, Duration patience)
       throws IOException, InterruptedException {
-    RollCall now = begin(patience);
-    List<String> left = new ArrayList<>();
-    for (String name : names) {
-      if (now.roster().seatOf(name) != null) {
-        left.add(now.votes(name) ? left.size() : 0, name); // The dead go first.
-      } else if (mayBeUnknown || now.roster().former().contains(name)) {
-        progress.accept(name + " is no member");
-      } else {
-        throw new IOException(
-            name + " is not among the members, " + String.join(",", now.roster().names()));
-      }
-    }
-    checkCount(now.roster(), -left.size());
+    RollCall now = begin(/* adds= */ false, patience);
+    now = call(now, names);
     String ambiguity = network.bearings.ambiguity();
-    if (!left.isEmpty() && !ambiguity.isEmpty()) {
+    if (!ambiguity.isEmpty()) {
       throw new IOException(ambiguity);
     }
-    for (String name : left) {
-      now = step(now, now.roster().without(name));
+    boolean isClosed = false;
+    if (!mayBeUnknown && !unknownAmong(names, now).isEmpty()) {
+      now = call(step(now, now.roster(), names), names); // An interrupted change may add it.
+      isClosed = true;
+      List<String> unknown = unknownAmong(names, now);
+      if (!unknown.isEmpty()) {
+        throw new IOException(
+            (unknown.get(0)
+                    + " is not among the members, "
+                    + String.join(",", now.roster().names()))
+                + "; check its spelling, or pass over it with --if-member");
+      }
     }
-    return finish(now, List.of());
+    List<String> ordered = new ArrayList<>();
+    for (String name : names) {
+      ordered.add(now.votes(name) ? ordered.size() : 0, name); // The dead go first.
+      if (now.roster().seatOf(name) == null) {
+        progress.accept(name + " is no member");
+      }
+    }
+    for (; ; isClosed = true) {
+      List<String> left = ordered.stream().filter(now.roster().names()::contains).toList();
+      if (left.isEmpty() && isClosed) {
+        return finish(now, List.of());
+      }
+      checkCount(now.roster(), -left.size());
+      now = step(now, left.isEmpty() ? now.roster() : now.roster().without(left.get(0)), names);
+    }
   }
 
-  private RollCall begin(Duration patience) throws IOException, InterruptedException {
+  /**
+   * A node that runs under that name, as one does that was to be added, shows that it is no typo.
+   */
+  private static List<String> unknownAmong(List<String> names, RollCall now) {
+    return names.stream()
+        .filter(name -> now.roster().seatOf(name) == null && !now.roster().former().contains(name))
+        .filter(name -> now.answers().values().stream().noneMatch(told -> told.name().equals(name)))
+        .toList();
+  }
+
+  private RollCall begin(boolean adds, Duration patience) throws IOException, InterruptedException {
+    isAdding = adds;
+    hasStepped = false;
+    hasProposed = false;
     deadlineNs = Clock.after(patience.toMillis());
     quietUntilNs = Clock.after(QUIET_MS);
     RollCall now = list();
@@ -175,38 +209,81 @@ public final class MembersAdmin {
             .next();
   }
 
-  /** Returns once the members are the wanted ones. */
-  private RollCall step(RollCall last, Roster wanted) throws IOException, InterruptedException {
-    List<String> others = new ArrayList<>(wanted.names());
+  /**
+   * Returns once the members are the wanted ones, which may be the present ones, or an interrupted
+   * change of one of the {@code names} has been finished. No earlier change can be made after that.
+   */
+  private RollCall step(RollCall last, Roster wanted, List<String> names)
+      throws IOException, InterruptedException {
+    Roster next = wanted;
     long highest = 0;
-    for (Backoff backoff = new Backoff(); ; Thread.sleep(backoff.nextMs())) {
-      RollCall now = call(last, others);
+    for (Backoff backoff = new Backoff(); ; ) {
+      RollCall now = call(last, next.names());
       if (!now.roster().equals(last.roster())) {
-        return conclude(last, now.roster(), wanted);
+        return conclude(last, now.roster(), names);
       }
       checkReleases(now.roster().names());
-      if (!now.isSettled() || !now.isViable(wanted)) {
-        pause(majorityOf(now.isSettled() ? wanted : now.roster(), now));
+      String lack = lackOf(next, /* needsNewcomer= */ next.equals(wanted), now);
+      if (!lack.isEmpty()) {
+        pause(lack + (next.equals(wanted) ? "" : ", to finish an interrupted change first"));
         continue;
       }
       long number = ChangeAttempt.numberAbove(highest, Chance.RANDOM);
-      ChangeAttempt attempt = new ChangeAttempt(now.cluster(), wanted, number, now::isViable);
+      ChangeAttempt attempt =
+          wanted.equals(now.roster())
+              ? ChangeAttempt.toKeep(now.cluster(), wanted, number, next::equals)
+              : new ChangeAttempt(now.cluster(), wanted, number, next::equals);
       run(attempt, now);
       highest = attempt.highest();
       if (attempt.state() == ChangeAttempt.State.OVER) {
-        return conclude(last, attempt.roster(), wanted);
+        return conclude(last, attempt.roster(), names);
+      } else if (attempt.state() == ChangeAttempt.State.KEPT) {
+        return now;
       } else if (attempt.state() == ChangeAttempt.State.HELD_BACK) {
-        others.addAll(attempt.roster().names());
-        pause(majorityOf(attempt.roster(), now) + ", to finish an interrupted change first");
+        next = attempt.roster();
       } else {
         pause("another change to end");
       }
+      Thread.sleep(backoff.nextMs());
     }
+  }
+
+  /** What has to come before those can be the members, or the empty string. */
+  private String lackOf(Roster next, boolean needsNewcomer, RollCall now)
+      throws IOException, InterruptedException {
+    if (!now.isSettled() || !now.isViable(next)) {
+      return majorityOf(now.isSettled() ? next : now.roster(), now);
+    } else if (next.equals(now.roster())) {
+      return "";
+    }
+    List<String> behind = new ArrayList<>(next.names());
+    behind.removeAll(now.missingFrom(next));
+    int spare = behind.size() - next.majority();
+    long run = needsNewcomer ? next.newcomerRun() : 0;
+    Broadcast broadcast =
+        send(
+            behind,
+            new Request.Members(
+                Move.REHEARSE, now.cluster(), now.roster().generation(), run, next));
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      String name = nameOf(event.call());
+      if (event.kind() != Call.Kind.ANSWERED) {
+        problems.put(name, event.call().problem());
+      } else if (event.call().answer() instanceof Seating told && told.isCaughtUp()) {
+        behind.remove(name);
+      }
+    }
+    checkReleases(next.names());
+    return behind.size() <= spare
+        ? ""
+        : (String.join(", ", behind) + " to call the others of " + String.join(",", next.names()))
+            + " by those names, and to read their logs";
   }
 
   private void run(ChangeAttempt attempt, RollCall now) throws IOException, InterruptedException {
     while (attempt.state() == ChangeAttempt.State.PENDING) {
       Request.Members request = attempt.request();
+      hasProposed |= attempt.hasProposed();
       Broadcast broadcast = send(now.roster().names(), request);
       while (attempt.state() == ChangeAttempt.State.PENDING && request.equals(attempt.request())) {
         Call.Event event = broadcast.next();
@@ -220,14 +297,28 @@ public final class MembersAdmin {
     }
   }
 
-  private RollCall conclude(RollCall last, Roster chosen, Roster wanted) throws IOException {
-    if (!chosen.seats().equals(wanted.seats())) {
+  private RollCall conclude(RollCall last, Roster chosen, List<String> names) throws IOException {
+    hasProposed = false;
+    List<String> changed = new ArrayList<>(last.roster().names());
+    changed.removeAll(chosen.names());
+    Roster.Seat added = chosen.newcomer();
+    if (added != null) {
+      changed.add(added.name());
+    }
+    // Only the first step can meet an interrupted change. Later, another tool is at work.
+    boolean isMeant = (added != null) == isAdding || !hasStepped;
+    if (chosen.generation() != last.roster().generation() + 1
+        || !names.containsAll(changed)
+        || !isMeant) {
       throw overtaken(chosen);
     }
-    Roster.Seat added = chosen.newcomer();
-    List<String> gone = new ArrayList<>(last.roster().names());
-    gone.removeAll(chosen.names());
-    progress.accept(added != null ? "added " + added.name() : "removed " + String.join(",", gone));
+    hasStepped = true;
+    progress.accept(
+        (added != null ? "added " : "removed ")
+            + String.join(",", changed)
+            + ((added != null) == isAdding
+                ? ""
+                : ", to finish an interrupted change before undoing it"));
     quietUntilNs = Clock.after(QUIET_MS);
     return new RollCall(last.cluster(), chosen, Map.of());
   }
@@ -266,7 +357,11 @@ public final class MembersAdmin {
   private void pause(String what) throws IOException, InterruptedException {
     if (Clock.msUntil(deadlineNs) == 0) {
       throw new IOException(
-          "gave up waiting for " + what + "; see 'fleetwarm members', and run this again");
+          "gave up waiting for "
+              + what
+              + (hasProposed
+                  ? "; the change may yet be made, so run this again or run its opposite"
+                  : "; see 'fleetwarm members', and run this again"));
     }
     if (Clock.msUntil(quietUntilNs) == 0 && !what.equals(awaited)) {
       awaited = what;

@@ -217,7 +217,13 @@ public sealed interface Request {
       /** Reads the ballots as a fetch reads entries. */
       COUNT,
       /** Tells of a roster that has been chosen. The nodes pass it on. */
-      ENACT
+      ENACT,
+      /**
+       * Asks whether the node could serve among that roster, and has it read the newcomer's log
+       * meanwhile. The answer is caught up if the node keeps up with a majority of those, and
+       * unless the number is 0, with the newcomer.
+       */
+      REHEARSE
     }
 
     public static Members ask() {

@@ -106,7 +106,7 @@ final class Metrics {
 
   synchronized String text(NodeStatus status, Gauges now) {
     setStatus(status);
-    status.peers().forEach(this::setPeer);
+    setPeers(status.peers());
     setRoom(now);
     setNotes(status.builds());
     setServices(status.builds());
@@ -175,13 +175,17 @@ final class Metrics {
   }
 
   /** A peer never seen is as far behind as the process is old, so an alert on its lag fires. */
-  private void setPeer(NodeStatus.Peer peer) {
-    gauge("peer_reachable", "1 if the peer answered the last call.", "peer")
-        .labelValues(peer.name())
-        .set(peer.reachable() ? 1 : 0);
-    gauge("peer_lag_seconds", "Since this node had all that the peer had, or started.", "peer")
-        .labelValues(peer.name())
-        .set(peer.lagMs() < 0 ? secondsSince(startNs) : peer.lagMs() / 1e3);
+  private void setPeers(List<NodeStatus.Peer> peers) {
+    Gauge reachable = gauge("peer_reachable", "1 if the peer answered the last call.", "peer");
+    Gauge lag =
+        gauge("peer_lag_seconds", "Since this node had all that the peer had, or started.", "peer");
+    reachable.clear();
+    lag.clear();
+    for (NodeStatus.Peer peer : peers) {
+      reachable.labelValues(peer.name()).set(peer.reachable() ? 1 : 0);
+      lag.labelValues(peer.name())
+          .set(peer.lagMs() < 0 ? secondsSince(startNs) : peer.lagMs() / 1e3);
+    }
   }
 
   private void setRoom(Gauges now) {

@@ -1,6 +1,7 @@
 package fleetwarm.node.replica;
 
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Roster;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -68,6 +69,22 @@ final class Barriers {
   /** Whether it has had all entries of one at some time in this generation. */
   boolean hasHeardAConfirmedMajority() {
     return hasHeard(0, peer -> peer.lastRound, Standing.READY::equals);
+  }
+
+  /** Whether reads would pass among those members, and if so asked, with their newcomer. */
+  boolean wouldPassAmong(Roster next, boolean needsNewcomer) {
+    int count = 1;
+    for (Peer peer : rounds.peersAmong(next)) {
+      Greeting word = peer.greeting;
+      if (peer.isInTouch()
+          && peer.drainedAtMs > host.nowMs() - SLOW_PATIENCE_MS
+          && (peer.isGuest() || (word != null && word.standing() == Standing.READY))) {
+        count++;
+      } else if (peer.isGuest() && needsNewcomer) {
+        return false;
+      }
+    }
+    return count >= next.majority();
   }
 
   private void enqueue(Function<Peer, @Nullable Round> roundOf, Listener then) {

@@ -36,7 +36,8 @@ final class Line {
     self.adopt(greeting.cluster(), greeting.roster());
     boolean isFounder = greeting.cluster() != Identity.NONE && greeting.generation() == 0;
     peer.foundersDigest = isFounder ? greeting.membersDigest() : 0;
-    if (isOfAnotherGeneration(greeting) || !self.members().roster().seats().contains(peer.seat)) {
+    if (isOfAnotherGeneration(greeting)
+        || !(peer.isGuest() || self.members().roster().seats().contains(peer.seat))) {
       fail(); // Whichever is behind has now been told.
       return;
     }
@@ -46,7 +47,7 @@ final class Line {
       return;
     }
     peer.greeting = greeting;
-    if (self.isSameCluster(greeting) && !self.members().isGuest()) {
+    if (self.isSameCluster(greeting) && !self.members().isGuest() && !peer.isGuest()) {
       self.register().admit(greeting);
       self.compareWith(greeting);
     }

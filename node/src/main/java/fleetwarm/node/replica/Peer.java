@@ -61,6 +61,11 @@ final class Peer {
     return round != null ? round : lastRound;
   }
 
+  /** See {@link Rehearsals}. */
+  boolean isGuest() {
+    return member == Members.NO_SEAT;
+  }
+
   boolean isInTouch() {
     return greeting != null && !isLate;
   }

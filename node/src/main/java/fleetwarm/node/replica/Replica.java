@@ -236,22 +236,27 @@ public final class Replica {
                       : View.UNSURE),
           reply);
       return;
+    } else if (step == Move.REHEARSE && named != null && isOfThisGeneration(request)) {
+      reply.accept(seating(List.of(), barriers.wouldPassAmong(named, request.number() != 0)));
+      return;
     } else if (step != Move.ASK && request.generation() >= roster.generation()) {
       reply.accept(new Refused(Reason.NOT_READY, "the node has not caught up with these members"));
       return;
     }
-    boolean isCaughtUp = isCaughtUp();
+    boolean isCaughtUp = isCaughtUp() && !store.lacksFiles();
     int generation = roster.generation();
     Consumer<Answer> then = step == Move.CAST ? whileServing(reply) : reply;
     store.whenDurable(
         () -> then.accept(seating(List.of(), isCaughtUp && generation == roster.generation())));
   }
 
-  private boolean takesBallots(Request.Members request) {
+  private boolean isOfThisGeneration(Request.Members request) {
     return request.cluster() == self.identity().cluster()
-        && request.generation() == roster.generation()
-        && self.standing() == Standing.READY
-        && isCaughtUp();
+        && request.generation() == roster.generation();
+  }
+
+  private boolean takesBallots(Request.Members request) {
+    return isOfThisGeneration(request) && self.standing() == Standing.READY && isCaughtUp();
   }
 
   /** Whoever it has pulled from in this generation saves nothing more in an earlier one. */
@@ -261,12 +266,13 @@ public final class Replica {
 
   private Seating seating(List<Ballot> cast, boolean isCaughtUp) {
     Identity identity = self.identity();
+    Receipt own = receipt(0);
     return new Seating(
         introduction().cluster(),
         roster,
         self.members().selfName(),
         identity.runs().current(),
-        receipt(0),
+        new Receipt(own.member(), 0, own.incarnations(), standing().isConfirmed()),
         isCaughtUp,
         cast);
   }

@@ -2,6 +2,7 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Roster.Seat;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class Rounds {
   private final Function<Seat, Puller> newPuller;
   private final Runnable onProgress;
   private final Register register;
+  private final Rehearsals rehearsals;
   private long lastTicket;
 
   Rounds(Self self, Store store, Origins origins, Host host, Runnable onProgress) {
@@ -30,6 +32,7 @@ final class Rounds {
     network = host.network();
     register = self.register();
     newPuller = seat -> new Puller(new Peer(seat, store), self, store, origins, host, this);
+    rehearsals = new Rehearsals(host, newPuller);
     followMembers();
   }
 
@@ -46,6 +49,18 @@ final class Rounds {
     pullers.keySet().retainAll(others);
     peers.clear();
     others.forEach(seat -> peers.add(pullers.computeIfAbsent(seat, newPuller).peer));
+    peers.forEach(rehearsals::handOver);
+  }
+
+  /** The others in a roster that may come next. It reads the newcomer's log for a while. */
+  List<Peer> peersAmong(Roster next) {
+    List<Peer> among = new ArrayList<>(peers);
+    among.removeIf(peer -> !next.seats().contains(peer.seat));
+    Seat newcomer = next.newcomer();
+    if (newcomer != null && !newcomer.name().equals(self.members().selfName())) {
+      among.add(rehearsals.with(newcomer.name()));
+    }
+    return among;
   }
 
   /** The other members in the order of their seats. The list changes with them. */
@@ -114,6 +129,7 @@ final class Rounds {
 
   void tick() {
     pullers.values().forEach(Puller::tick);
+    rehearsals.tick();
   }
 
   void onProgress() {

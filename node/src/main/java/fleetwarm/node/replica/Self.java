@@ -89,11 +89,11 @@ final class Self {
             + "; start it with those addresses, or use an empty folder");
   }
 
-  /** {@code --peers} may lag behind a change of members, or be ahead of one. */
+  /** {@code --peers} may lag behind a change of members, or be ahead of any number of them. */
   private static boolean mayBeMeant(Members stored, Members given) {
     return stored.selfName().equals(given.selfName())
         && (!stored.areFounders()
-            || stored.names().stream().filter(given.names()::contains).count() > 1);
+            || Math.min(stored.count(), given.count()) >= Roster.FEWEST_TO_CHANGE);
   }
 
   Identity identity() {
