@@ -69,11 +69,28 @@ public final class Segment {
     fingerprint.write(out);
     out.unsigned(previous).unsigned(Hash.of(named.toByteArray()).prefix() | 1);
     out.unsigned(claims.length).unsigned(entries.length);
-    Packing.deflate(new ByteWriter().raw(claims).raw(entries).toByteArray(), level, out);
+    byte[] plain = new ByteWriter().raw(claims).raw(entries).toByteArray();
+    if (level == Deflater.NO_COMPRESSION) {
+      store(plain, out);
+    } else {
+      Packing.deflate(plain, level, out);
+    }
     return decode(out.toByteArray());
   }
 
-  /** Apart, since the agent only reads segments, and must bring as few names as it can. */
+  /** Deflate's stored blocks. An agent that fetches variants may not load the JDK's deflater. */
+  private static void store(byte[] plain, ByteWriter out) {
+    int at = 0;
+    do {
+      int length = Math.min(plain.length - at, 0xffff);
+      out.u8(at + length == plain.length ? 1 : 0);
+      out.u8(length & 0xff).u8(length >> 8).u8(~length & 0xff).u8((~length >> 8) & 0xff);
+      out.raw(plain, at, length);
+      at += length;
+    } while (at < plain.length);
+  }
+
+  /** Apart, since the agent compresses nothing, and must bring as few names as it can. */
   private static final class Packing {
     private Packing() {}
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
 
 class SegmentTest {
@@ -36,6 +37,17 @@ class SegmentTest {
     assertThat(text(entries.get(1))).containsExactly("g", "code g", "b", "abc,a");
     assertThat(entries.get(0).catalog().claimCount()).isEqualTo(4);
     assertThat(entries.get(0).catalog().partCount()).isEqualTo(3);
+  }
+
+  @Test
+  void read_uncompressedAroundTheEndOfABlock_isWhole() {
+    for (int length = 2 * 0xffff - 200; length <= 2 * 0xffff; length++) {
+      String code = "x".repeat(length);
+      SegmentWriter plain = new SegmentWriter(BUILD, Deflater.NO_COMPRESSION);
+
+      assertThat(text(read(write(plain, samples.entry("f", code, "a"))).get(0)))
+          .containsExactly("f", code, "a");
+    }
   }
 
   @Test
