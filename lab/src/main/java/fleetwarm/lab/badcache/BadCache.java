@@ -26,7 +26,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Stands in front of a real node and fails in one way, until it is healed. */
+/**
+ * Stands in front of a real node and fails in one way, until it is healed. A client that gets the
+ * start of an answer tries the node's own name, which should therefore lead nowhere.
+ */
 public final class BadCache implements AutoCloseable {
   /** A way to fail. */
   public enum Fault {

@@ -88,7 +88,7 @@ public final class BadCacheCommand implements Callable<Integer> {
   private Cache seed(Launcher launcher, Workload workload)
       throws IOException, InterruptedException {
     System.err.println("Seeding a node, so that there is a pack to break");
-    Cache cache = Nodes.start(launcher.scratch(), 1).cache();
+    Cache cache = Nodes.startHidden(launcher.scratch()).cache();
     Instance seeder = launcher.cached(0, workload, cache);
     Thread.sleep(seedSeconds * 1000L);
     String failure = seeder.finish().failure();

@@ -103,33 +103,34 @@ public final class Nodes {
   /** The same for any version. */
   public static Nodes resume(Scratch scratch, Path kept, String launcher)
       throws IOException, InterruptedException {
-    String address = Loopback.freeAddresses(1).get(0);
-    Wiring alone =
-        new Wiring() {
-          @Override
-          public List<String> addresses() {
-            return List.of(address);
-          }
-
-          /** A disk belongs to its members' names. This one is never called, so it can stay. */
-          @Override
-          public void connect(int node, ProcessBuilder process) {
-            process
-                .command()
-                .addAll(
-                    List.of(
-                        "--listen",
-                        address,
-                        "--advertise",
-                        "127.0.0.1:1",
-                        "--peers",
-                        "127.0.0.1:1"));
-          }
-        };
     FleetKey.readOrCreate(kept.resolve(KEY_FILE));
-    Nodes nodes = new Nodes(scratch, alone, kept.resolve(KEY_FILE), List.of(), launcher);
+    Nodes nodes = new Nodes(scratch, alone(), kept.resolve(KEY_FILE), List.of(), launcher);
     Folders.copy(kept.resolve("disk"), nodes.data(0));
     return nodes.launchAll();
+  }
+
+  /** One node whose own name leads nowhere, so that no client gets around a proxy before it. */
+  public static Nodes startHidden(Scratch scratch) throws IOException, InterruptedException {
+    return start(scratch, alone(), scratch.folder().resolve(KEY_FILE), List.of());
+  }
+
+  private static Wiring alone() throws IOException {
+    String address = Loopback.freeAddresses(1).get(0);
+    return new Wiring() {
+      @Override
+      public List<String> addresses() {
+        return List.of(address);
+      }
+
+      /** A disk belongs to its members' names. No peer calls this one, so it can stay. */
+      @Override
+      public void connect(int node, ProcessBuilder process) {
+        String name = "127.0.0.1:1";
+        process
+            .command()
+            .addAll(List.of("--listen", address, "--advertise", name, "--peers", name));
+      }
+    };
   }
 
   /** Kills the node that {@link #resume} started on an empty folder, and copies its disk there. */

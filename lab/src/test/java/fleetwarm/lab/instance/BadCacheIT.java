@@ -21,7 +21,10 @@ class BadCacheIT {
   static void seed() throws Exception {
     box = new Sandbox();
     box.compile("classes", Sandbox.PRICES);
-    node = box.cache(Sandbox.freePort());
+    node = "127.0.0.1:" + Sandbox.freePort();
+    box.run("keygen config/fleetwarm/fleet.key");
+    box.start("node --data data --peers 127.0.0.1:1 --advertise 127.0.0.1:1 --listen " + node);
+    Sandbox.await(() -> box.run("status --cache " + node).status() == 0);
     box.seed("classes", node);
   }
 
