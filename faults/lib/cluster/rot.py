@@ -1,5 +1,8 @@
 """A cluster with tables that nobody reads, and changed bits in them."""
+import contextlib
 import json
+import shutil
+import subprocess
 import time
 
 from rig import Clients, Rig, fingerprint
@@ -19,15 +22,49 @@ def filled_cluster():
     return r, c
 
 
-def flip(r, slot):
-    """On each node in another entry of the old build."""
-    table = max(r.data(slot).glob("store/*.sst"), key=lambda each: each.stat().st_size)
-    with open(table, "r+b") as file:
-        file.seek(at := int(table.stat().st_size * (0.3 + 0.4 * slot)))
+def largest(r, slot, pattern):
+    return max(r.data(slot).glob(f"store/{pattern}"), key=lambda each: each.stat().st_size)
+
+
+def flip_at(path, at):
+    with open(path, "r+b") as file:
+        file.seek(at)
         byte = file.read(1)[0]
         file.seek(at)
         file.write(bytes([byte ^ 1]))
 
 
+def flip(r, slot):
+    """On each node in another entry of the old build."""
+    table = largest(r, slot, "*.sst")
+    flip_at(table, int(table.stat().st_size * (0.3 + 0.4 * slot)))
+
+
 def entries(r):
     return sum(build["entries"] for build in json.loads(r.admin("status", "--json").stdout)["builds"])
+
+
+def keeps_later_saves(title, harm):
+    """Node 0 is harmed, and has time to notice. Later it saves entries with node 1, which then loses its disk."""
+    r, c = filled_cluster()
+    assert c("fill", "recent", 20, 20_000) == ["20"] and c("publish", "pay", "*", 1, 100)
+    time.sleep(1)
+    harm(r)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        r.nodes[0].wait(12)  # A round of its search takes 2 s.
+    print(f"{title}: node 0 has exit status {r.nodes[0].poll()}, and has mended: {'mending' in r.log(0)}")
+    r.supervise()
+    r.ready(*r.members)
+    r.kill(2)
+    saved = c("publish", "later", "*", 20, 100)
+    assert len(saved) == 20
+    r.kill(0, 1)
+    shutil.rmtree(r.data(1))
+    r.start(*r.members, flags=["--accept-loss"])  # Without it, two emptied nodes would never answer.
+    r.ready(*r.members)
+    answers = {digest: c("fetch", "later", digest, 10_000) for digest in saved}
+    assert all(answer[0] == "whole" for answer in answers.values())
+    kept = sum(digest in answer for digest, answer in answers.items())
+    print(f"  expected all 20 entries that were saved after that; got {kept}")
+    c.close(), r.close()
+    return kept == 20
