@@ -14,6 +14,7 @@ The rig is that of the record at 5a990681, with new seeds and only 6 to 20 follo
 | 9105 | 5 | 150 | all | 6,400 | 4.8 s | **failed**: 1,070 late |
 | 9113 | 3 | 180 | disks losses retires pins revokes | 12,655 | 3.0 s | **failed**: 13 late |
 | 9123 | 3 | 180 | kills disks twins revokes expiry clocks pins retires | 4,476 | 6.5 s | **failed**: 63 late |
+| 9133 | 3 | 100 | pauses cuts retires pins revokes expiry; no case beside it | 23,367 | 1.9 s | passed |
 
 The first four had an undisturbed majority for only 21, 37, 81 and 30 s. All nine nodes whose disks failed in them exited with 1.
 
