@@ -25,7 +25,7 @@ seed Builder "$here/Builder.java" 20
 census "a seeder of javac"
 seed -XX:-UseAES -XX:-UseSHA Builder "$here/Builder.java" 1
 census "a seeder whose VM has no routines for cryptography"
-seed -Xbatch Builder "$here/Builder.java" 1
+try_to_seed -Xbatch Builder "$here/Builder.java" 1
 grep -q 'not seeding' seeder.out || broken "it seeded under -Xbatch"
 census "a seeder that tells await that it cannot seed"
 

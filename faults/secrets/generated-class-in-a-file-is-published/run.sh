@@ -15,7 +15,7 @@ compare "this process wrote the class to a jar"
 
 # The operator may say that the folder is part of the build.
 unset FLEETWARM_OPTIONS
-seed -cp classes Rules Loose folder
+try_to_seed -cp classes Rules Loose folder
 grep -q 'add --code .*/generated/Loose,' seeder.out || broken "the seeder does not say what it lacks: $(cat seeder.out)"
 export FLEETWARM_OPTIONS='--code generated/Loose'
 seed -cp classes Rules Loose folder

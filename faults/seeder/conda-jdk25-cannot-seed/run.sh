@@ -9,7 +9,7 @@ seed -jar Main.jar
 instance Main.mix -jar Main.jar
 has_code || broken "the control failed"
 export JAVA_HOME="$other"
-seed -jar Main.jar
+try_to_seed -jar Main.jar
 instance Main.mix -jar Main.jar
 echo "expected: entries are saved and installed"
 echo "got:      $(statistic published_saved seeder.json) and $(statistic installed_from_cache instance.json); $(grep fleetwarm seeder.out)"
