@@ -122,6 +122,11 @@ final class ClassPath {
     return (T) read(path, URLClassPath.class, name);
   }
 
+  static Object readStatic(String classOfBase, String field) {
+    Class<?> holder = Class.forName(Object.class.getModule(), classOfBase);
+    return read(holder, holder, field);
+  }
+
   static Object read(Object holder, Class<?> type, String field) {
     return Raw.UNSAFE.getReference(holder, Raw.UNSAFE.objectFieldOffset(type, field));
   }

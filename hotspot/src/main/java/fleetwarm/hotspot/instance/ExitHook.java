@@ -1,12 +1,15 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.role.Role.Exit;
+import fleetwarm.hotspot.seeder.Ending;
+import fleetwarm.hotspot.vm.MainThread;
 import fleetwarm.hotspot.wire.Wire;
 import java.lang.StackWalker.StackFrame;
 import java.lang.reflect.Method;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeder's shutdown hook, which also learns the exit status. The JDK tells no hook of it, but the
@@ -15,8 +18,25 @@ import java.util.stream.Stream;
 final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit> {
   private static final String LIVE_FRAME = "java.lang.LiveStackFrame";
 
+  private static final long LONGEST_MS = 660_000;
+  private static final long SIGNAL_CHECK_MS = 5_000;
+
+  /** The gate's thread ends sooner by itself, unless it is stuck. */
+  private static final long AFTER_SIGNAL_MS = 12_000;
+
+  /** For so long this thread may itself be stuck. */
+  private static final int SILENT_SECONDS = 10;
+
   private final Instance instance;
   private Exit exit = Exit.OTHER;
+
+  /** The argument of {@code System.exit}. */
+  private @Nullable Long status;
+
+  private volatile @Nullable ExitDeadline deadline;
+  private volatile boolean hurries;
+  private long lastMs = LONGEST_MS;
+  private long nextCheckMs = SIGNAL_CHECK_MS;
 
   private ExitHook(OwnThreads group, Instance instance) {
     super(group, instance, "fleetwarm-exit", OwnThreads.STACK_BYTES, false);
@@ -25,13 +45,52 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
 
   /** Of this type, so that an instance that will never seed need not load this class. */
   static Thread create(OwnThreads group, Instance instance, Thread gate) {
-    Thread exit = OwnThreads.setApart(new ExitHook(group, instance));
+    ExitHook exit = (ExitHook) OwnThreads.setApart(new ExitHook(group, instance));
     return OwnThreads.setApart(new LastHook(group, instance, exit, gate));
   }
 
   /** Only on such a hook's own thread. */
   static Exit exit() {
     return ((ExitHook) currentThread()).exit;
+  }
+
+  /** Whether a seeder may work on. That thread must ask often, or the deadline comes. */
+  static boolean mayGoOn(long waitedMs) {
+    return ((ExitHook) currentThread()).hasTime(waitedMs);
+  }
+
+  private boolean hasTime(long waitedMs) {
+    ExitDeadline set = deadline;
+    if (set != null) {
+      set.putOff(SILENT_SECONDS);
+    }
+    if (waitedMs >= nextCheckMs && set != null) {
+      nextCheckMs += SIGNAL_CHECK_MS;
+      try {
+        lastMs = new Ending().isSignalled() ? Math.min(lastMs, waitedMs + AFTER_SIGNAL_MS) : lastMs;
+      } catch (OutOfMemoryError fullHeap) {
+        hurry();
+      }
+    }
+    return !hurries && waitedMs < lastMs;
+  }
+
+  /** From now on it waits no longer than any instance does. */
+  void hurry() {
+    hurries = true;
+  }
+
+  boolean knowsStatus() {
+    return status != null || exit == Exit.AFTER_MAIN;
+  }
+
+  ExitDeadline setDeadline() {
+    ExitDeadline set = new ExitDeadline(SILENT_SECONDS, status != null ? status.intValue() : 1);
+    deadline = set;
+    if (status == null && MainThread.hasEndedWithoutException() && new Ending().hasMainBegun()) {
+      set.setStatus(0);
+    }
+    return set;
   }
 
   @Override
@@ -56,19 +115,19 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
       if (method.equals("shutdown")) {
         return Exit.AFTER_MAIN;
       } else if (method.equals("exit")) {
-        return isFirstLocalZero(frame) ? Exit.WITH_ZERO : Exit.OTHER;
+        status = firstLocal(frame);
+        return status != null && status.intValue() == 0 ? Exit.WITH_ZERO : Exit.OTHER;
       }
     }
     return Exit.OTHER;
   }
 
-  private static boolean isFirstLocalZero(StackFrame frame) {
+  private static @Nullable Long firstLocal(StackFrame frame) {
     try {
       Object[] locals = (Object[]) method(LIVE_FRAME, "getLocals").invoke(frame);
-      Long slot = (Long) method(LIVE_FRAME + "$PrimitiveSlot", "longValue").invoke(locals[0]);
-      return slot.intValue() == 0;
+      return (Long) method(LIVE_FRAME + "$PrimitiveSlot", "longValue").invoke(locals[0]);
     } catch (ReflectiveOperationException unknown) {
-      return false;
+      return null;
     }
   }
 

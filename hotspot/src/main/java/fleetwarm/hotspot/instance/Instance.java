@@ -1,7 +1,5 @@
 package fleetwarm.hotspot.instance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import fleetwarm.client.SignOfLife;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
@@ -12,6 +10,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.Definitions;
+import fleetwarm.hotspot.vm.MainThread;
 import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.vm.VmThread;
 import fleetwarm.hotspot.wire.Child;
@@ -22,8 +21,6 @@ import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.File;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -43,12 +40,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Instance implements Runnable {
   /**
-   * How long the exit of a JVM waits for the gate's thread: usually, for its counts, for a seeder.
+   * How long the exit of a JVM waits for the gate's thread: usually, and for its counts.
    */
   private static final long EXIT_WAIT_MS = 150;
 
   private static final long STATISTICS_WAIT_MS = 10_000;
-  private static final long SEEDER_WAIT_MS = 660_000;
   private static final long EXIT_CHECK_MS = 10;
 
   private static final String WRONG_OPTIONS =
@@ -56,8 +52,8 @@ public final class Instance implements Runnable {
 
   final Instrumentation instrumentation;
 
-  /** Not System.err, which the service may replace, lock or send to its logger. */
-  final PrintStream log = new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+  private final OwnThreads threads = new OwnThreads();
+  final PrintStream log = threads.log;
 
   /** Whether the JVM is exiting, and for a seeder how. */
   volatile boolean exiting;
@@ -79,7 +75,6 @@ public final class Instance implements Runnable {
   private final boolean isExamined = properties.containsKey("fleetwarm.doctor");
 
   private final long startedAtMs = System.currentTimeMillis();
-  private final OwnThreads threads = new OwnThreads(log);
   private final Thread gate = threads.newThread("gate", this);
   private final Monitor monitor = new Monitor();
 
@@ -173,6 +168,7 @@ public final class Instance implements Runnable {
       Wire.startEngines(instrumentation);
       if (Options.maySeed(words)) {
         Definitions.start();
+        MainThread.watch();
       }
     } catch (RuntimeException | LinkageError e) {
       if (runsPlainFor(e)) {
@@ -374,7 +370,7 @@ public final class Instance implements Runnable {
     }
     wake();
     long startNs = System.nanoTime();
-    while (gate.isAlive() && (System.nanoTime() - startNs) / 1_000_000 < exitWaitMs()) {
+    while (gate.isAlive() && waitsOn((System.nanoTime() - startNs) / 1_000_000)) {
       gate.join(EXIT_CHECK_MS);
     }
     Options options = given;
@@ -383,12 +379,11 @@ public final class Instance implements Runnable {
     }
   }
 
-  private long exitWaitMs() {
+  private boolean waitsOn(long waitedMs) {
     Options options = given;
-    if (options != null && options.seed) {
-      return SEEDER_WAIT_MS;
-    }
-    return options == null || options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS;
+    boolean mayWaitLong = exit != null && ExitHook.mayGoOn(waitedMs);
+    return (mayWaitLong && options != null && options.seed)
+        || waitedMs < (options == null || options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
   }
 
   private void writeStatistics(File file, Options options) {

@@ -1,30 +1,27 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.hotspot.jdk.Description.Make;
-import fleetwarm.hotspot.machine.Native;
-import fleetwarm.hotspot.vm.Suspension;
+import fleetwarm.hotspot.vm.Agents;
 
 /**
  * Waits for a seeder's {@link ExitHook} after all other hooks, where plain java halts. That can
- * take minutes, so the service's threads are suspended first.
+ * take minutes, so it first does what a halt does: it tells the agents, and then stops the
+ * service's threads. If a step cannot be made, the seeder gives up its last entries.
  *
  * <p>It is a thread only to be started as a hook. It then takes the last of the JDK's own slots,
  * whose hooks run on the thread that exits.
  */
 final class LastHook extends Thread {
-  private static final int NAP_MICROS = 5_000;
-  private static final int RETRY_MICROS = 200;
-  private static final int NAPS_BETWEEN_LOOKS = 20;
+  /** For the JVM's own halt, which may write an archive of classes. */
+  private static final int HALT_SECONDS = 60;
 
-  /** For so many looks a thread of ours may wait for a lock, which a suspended one may hold. */
-  private static final int MOST_BLOCKED_LOOKS = 100;
+  private static final String SHUTDOWN = "java.lang.Shutdown";
 
   private final OwnThreads own;
   private final Instance instance;
-  private final Thread exit;
+  private final ExitHook exit;
   private final Thread gate;
 
-  LastHook(OwnThreads own, Instance instance, Thread exit, Thread gate) {
+  LastHook(OwnThreads own, Instance instance, ExitHook exit, Thread gate) {
     super(own, null, "fleetwarm-last", OwnThreads.STACK_BYTES, false);
     this.own = own;
     this.instance = instance;
@@ -36,7 +33,7 @@ final class LastHook extends Thread {
   public void start() {
     exit.start();
     try {
-      Runnable[] slots = (Runnable[]) ofShutdown("hooks");
+      Runnable[] slots = (Runnable[]) ClassPath.readStatic(SHUTDOWN, "hooks");
       if (instance.seeds() && slots[slots.length - 1] == null) {
         slots[slots.length - 1] = this;
         return;
@@ -51,13 +48,14 @@ final class LastHook extends Thread {
   @SuppressWarnings("ThreadJoinLoop")
   public void run() {
     try {
-      if (currentThread() != this && gate.isAlive()) {
+      if (currentThread() != this && gate.isAlive() && exit.knowsStatus()) {
         waitAlone();
         return;
       }
     } catch (Throwable unable) {
-      // As with a full heap, or an unknown JVM. The service then runs on.
+      // As with a full heap, or an unknown JVM.
     }
+    exit.hurry();
     while (true) {
       try {
         exit.join();
@@ -68,78 +66,15 @@ final class LastHook extends Thread {
     }
   }
 
-  /** It naps in C, as a virtual thread that waited in Java would need a carrier to come back. */
   private void waitAlone() {
-    long nap = Native.function("usleep");
-    Object halting = ofShutdown("haltLock");
-    Object cleaning = cleanersLock();
-    Suspension.keepExitFromWaiting();
-    for (int blocked = 0; exit.isAlive() && blocked < MOST_BLOCKED_LOOKS; ) {
-      try {
-        Thread[] threads = threads();
-        // A thread that was suspended with this lock would keep the JVM from halting.
-        synchronized (halting) {
-          if (suspendOthers(threads, cleaning)) {
-            Native.call(nap, RETRY_MICROS, 0, 0);
-            continue; // It may still run, or have started another.
-          }
-        }
-        blocked = isOneOfOursBlocked(threads) ? blocked + 1 : 0;
-      } catch (OutOfMemoryError fullHeap) {
-        blocked++;
-      }
-      for (int naps = 0; naps < NAPS_BETWEEN_LOOKS && exit.isAlive(); naps++) {
-        Native.call(nap, NAP_MICROS, 0, 0);
-      }
+    Standstill standstill = new Standstill(own);
+    // As in a halt, no other thread can now change the status, or be stopped with this lock.
+    synchronized (ClassPath.readStatic(SHUTDOWN, "haltLock")) {
+      Agents.dismiss();
+      ExitDeadline deadline = exit.setDeadline();
+      standstill.keepUntilEndOf(exit);
+      exit.hurry();
+      deadline.putOff(HALT_SECONDS);
     }
-  }
-
-  /** Returns whether any was still running. */
-  private boolean suspendOthers(Thread[] threads, Object lock) {
-    boolean any = false;
-    for (Thread thread : threads) {
-      any |= thread != null && !isNeeded(thread) && Suspension.suspend(thread, lock);
-    }
-    return any;
-  }
-
-  /** A signal shortens the wait. */
-  private boolean isNeeded(Thread thread) {
-    ThreadGroup group = thread.getThreadGroup();
-    return group == own
-        || (group == own.getParent() && thread.getName().equals("Signal Dispatcher"));
-  }
-
-  private boolean isOneOfOursBlocked(Thread[] threads) {
-    for (Thread thread : threads) {
-      if (thread != null && thread.getThreadGroup() == own && thread.getState() == State.BLOCKED) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** With nulls at the end. */
-  private Thread[] threads() {
-    ThreadGroup root = own.getParent();
-    Thread[] threads = new Thread[2 * root.activeCount()];
-    root.enumerate(threads);
-    return threads;
-  }
-
-  /** Our threads take it for each file and inflater. */
-  private static Object cleanersLock() {
-    Object cleaner = readStatic("jdk.internal.ref.CleanerFactory", "commonCleaner");
-    Object inner = ClassPath.read(cleaner, cleaner.getClass(), "impl");
-    return ClassPath.read(inner, inner.getClass(), Make.LIST_OF_CLEANER);
-  }
-
-  private static Object ofShutdown(String field) {
-    return readStatic("java.lang.Shutdown", field);
-  }
-
-  private static Object readStatic(String className, String field) {
-    Class<?> holder = Class.forName(Object.class.getModule(), className);
-    return ClassPath.read(holder, holder, field);
   }
 }

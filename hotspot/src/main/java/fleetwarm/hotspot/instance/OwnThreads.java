@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.instance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.PrintStream;
 
 /**
@@ -13,11 +15,10 @@ final class OwnThreads extends ThreadGroup {
   /** The service's -Xss may be too small for us. */
   static final long STACK_BYTES = 1 << 20;
 
-  private final PrintStream log;
+  final PrintStream log = new PrintStream(new Log(this), true, UTF_8);
 
-  OwnThreads(PrintStream log) {
+  OwnThreads() {
     super(root(), "fleetwarm");
-    this.log = log;
   }
 
   /** A thread that has none of its maker's thread-local values, and not its class loader. */

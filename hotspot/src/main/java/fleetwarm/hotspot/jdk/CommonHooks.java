@@ -133,6 +133,10 @@ public class CommonHooks {
   public static final String CLASS_DEFINITION =
       "_ZL23jvm_define_class_commonPKcP8_jobjectPKaiS2_S0_P10JavaThread"
           + " JVM_DefineClassWithSource";
+  public static final String DEATH_OF_THE_VM =
+      "_ZN11JvmtiExport13post_vm_deathEv" + " _Z11before_exitP10JavaThreadb";
+  public static final String END_OF_AGENTS =
+      "_ZN14JvmtiAgentList13unload_agentsEv" + " _Z11before_exitP10JavaThreadb";
   public static final String LAST_THREAD =
       "_ZN17ThreadsSMRSupport24wait_until_not_protectedEP10JavaThread"
           + " _ZN7Threads10destroy_vmEv";

@@ -43,6 +43,13 @@ public final class Detours {
     }
   }
 
+  /** Has those calls do nothing. */
+  public void leaveOut(String hook) {
+    Procedure nothing = new Procedure();
+    nothing.give(Procedure.Word.ZERO);
+    redirect(hook, nothing.finish());
+  }
+
   /**
    * Puts a replacement in the place of a virtual function, which no compiler can have inlined
    * unchecked. The table's page stays writable, as it may hold variables too.

@@ -17,11 +17,11 @@ import jdk.internal.misc.Signal;
  * start, so those counts show what happened even before the agent was up, and need no handler that
  * the service could see or replace.
  */
-final class Ending {
+public final class Ending {
   private final Loaders loaders = new Loaders();
 
   /** Whether a signal has gone to any handler in Java, the JVM's own or the service's. */
-  boolean isSignalled() {
+  public boolean isSignalled() {
     return wasCalled(Signal.class, "dispatch", "(I)V");
   }
 
@@ -42,7 +42,7 @@ final class Ending {
   }
 
   /** The launcher reports by itself what the class's initializer or constructor throws. */
-  private boolean hasMainBegun() {
+  public boolean hasMainBegun() {
     Class<?> helper = loaders.of(Object.class).asked("sun/launcher/LauncherHelper");
     Vm vm = new Vm(loaders);
     try {

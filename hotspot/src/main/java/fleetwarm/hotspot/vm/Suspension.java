@@ -12,6 +12,8 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+import org.jspecify.annotations.Nullable;
 
 /** Stops a thread for good, as a debugger would. One in native code stops when it comes back. */
 public final class Suspension {
@@ -24,13 +26,16 @@ public final class Suspension {
   /** Some tens of milliseconds. */
   private static final int MOST_SPINS = 10_000_000;
 
+  /** In place of an index. */
+  private static final int COUNT = -1;
+
+  private static final long LIST = list();
   private static final long SUSPEND = suspend();
 
   private Suspension() {}
 
   /**
-   * Returns whether it ran until this call. It spares the caller's own carrier and native agents'
-   * threads. One in a critical region of JNI would hold up collections, so it runs until it is
+   * Returns whether it ran until this call. It spares the caller's own carrier, and the threads of the VM and of native agents, but for that which calls the service's listeners. One in a critical region of JNI would hold up collections, so it runs until it is
    * caught outside, which may take more calls. So does one that holds the given lock.
    */
   public static boolean suspend(Thread thread, Object lock) {
@@ -44,9 +49,43 @@ public final class Suspension {
    * thread of Java's comes back. So it is left out.
    */
   public static void keepExitFromWaiting() {
-    Procedure nothing = new Procedure();
-    nothing.give(Word.ZERO);
-    new Detours().redirect(Hook.LAST_THREAD, nothing.finish());
+    new Detours().leaveOut(Hook.LAST_THREAD);
+  }
+
+  /** How many the VM lists. */
+  public static int countThreads() {
+    return (int) Native.run(LIST, null, null, COUNT, 0);
+  }
+
+  /** Gives null if that list has shrunk. Unlike a thread group's, it allocates nothing. */
+  public static @Nullable Thread thread(int index) {
+    return (Thread) Native.fetch(LIST, null, null, index, 0);
+  }
+
+  private static long list() {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Label done = p.label();
+    Word handle = p.buffer(LIST_BYTES);
+    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), handle, vm.thread);
+    Word list = p.load(handle, Unpublished.HANDLE_LIST);
+    Word length = p.load(list, VmTables.offset("ThreadsList::_length"), Integer.BYTES);
+    Word result = p.variable(length);
+    p.jumpIf(vm.a, Test.EQUAL, Word.of(COUNT), done);
+    p.set(result, Word.ZERO);
+    p.jumpIf(vm.a, Test.NOT_BELOW, length, done);
+    Word threads = p.load(list, VmTables.offset("ThreadsList::_threads"));
+    Word thread = p.load(p.add(threads, p.shift(vm.a, 3)), 0);
+    Word object = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
+    p.set(result, p.call(VmProcedure.MAKE_HANDLE, object));
+    p.mark(done);
+    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), handle);
+    vm.give(result);
+    return vm.finish();
+  }
+
+  private static Word kind(String table) {
+    return Word.of(Libjvm.symbol(table) + 2 * Long.BYTES);
   }
 
   private static long suspend() {
@@ -66,9 +105,12 @@ public final class Suspension {
             Word.ZERO);
     p.jumpIfZero(p.low(lives, 1), done);
     Word target = p.load(found, 0);
-    Word ordinary = Word.of(Libjvm.symbol(Unexported.JAVA_THREAD_VTABLE) + 2 * Long.BYTES);
+    Label runsService = p.label();
     p.jumpIf(target, Test.EQUAL, vm.thread, done);
-    p.jumpIf(p.load(target, 0), Test.UNEQUAL, ordinary, done);
+    Word kind = p.load(target, 0);
+    p.jumpIf(kind, Test.EQUAL, kind(Unexported.NOTIFICATION_THREAD_VTABLE), runsService);
+    p.jumpIf(kind, Test.UNEQUAL, kind(Unexported.JAVA_THREAD_VTABLE), done);
+    p.mark(runsService);
     int regions = criticalRegions();
     Word spins = p.variable(Word.of(MOST_SPINS));
     Label again = p.here();
