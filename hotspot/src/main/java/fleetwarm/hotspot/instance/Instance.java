@@ -39,9 +39,7 @@ import org.jspecify.annotations.Nullable;
  * answered is loaded on the service's time, so all else is in {@link Work}.
  */
 public final class Instance implements Runnable {
-  /**
-   * How long the exit of a JVM waits for the gate's thread: usually, and for its counts.
-   */
+  /** How long the exit of a JVM waits for the gate's thread: usually, and for its counts. */
   private static final long EXIT_WAIT_MS = 150;
 
   private static final long STATISTICS_WAIT_MS = 10_000;
@@ -383,7 +381,8 @@ public final class Instance implements Runnable {
     Options options = given;
     boolean mayWaitLong = exit != null && ExitHook.mayGoOn(waitedMs);
     return (mayWaitLong && options != null && options.seed)
-        || waitedMs < (options == null || options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
+        || waitedMs
+            < (options == null || options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
   }
 
   private void writeStatistics(File file, Options options) {

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.MetaspaceBean;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -37,6 +38,7 @@ final class Room {
     long limit = given.contains("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     if (limit > 0 && limit + METASPACE_BYTES > 0) {
       VmFlags.set("MaxMetaspaceSize", limit + METASPACE_BYTES);
+      MetaspaceBean.keepWithinItsLimit();
     }
   }
 

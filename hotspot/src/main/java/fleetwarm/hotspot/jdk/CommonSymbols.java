@@ -221,6 +221,8 @@ public class CommonSymbols {
   public static final String NMETHOD_POST_COMPILED_METHOD_LOAD_EVENT =
       "_ZN7nmethod31post_compiled_method_load_eventEP16JvmtiThreadState";
   public static final String NODE_SET_REQ_X = "_ZN4Node9set_req_XEjPS_P8PhaseGVN";
+  public static final String METASPACE_POOL_USAGE = "_ZN13MetaspacePool16get_memory_usageEv";
+  public static final String METASPACE_POOL_VTABLE = "_ZTV13MetaspacePool";
   public static final String NOTIFICATION_THREAD_VTABLE = "_ZTV18NotificationThread";
   public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";

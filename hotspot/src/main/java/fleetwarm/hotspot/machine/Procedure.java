@@ -165,6 +165,16 @@ public final class Procedure {
     return combine(0x21, one, Word.of(mask));
   }
 
+  /** Of two unsigned words. */
+  public Word lesser(Word one, Word other) {
+    Label done = label();
+    Word lesser = variable(one);
+    jumpIf(one, Test.BELOW, other, done);
+    set(lesser, other);
+    mark(done);
+    return lesser;
+  }
+
   /** The low bytes, which are all that counts of a C function's {@code bool} or {@code int}. */
   public Word low(Word value, int bytes) {
     return and(value, (1L << (Byte.SIZE * bytes)) - 1);

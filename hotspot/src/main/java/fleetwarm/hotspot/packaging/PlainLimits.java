@@ -63,15 +63,15 @@ final class PlainLimits {
 
     Procedure total = new Procedure();
     total.give(
-        lesser(
-            total, ask(total, Needed.TOTAL_MEMORY), total.call(library.address(total, maxMemory))));
+        total.lesser(
+            ask(total, Needed.TOTAL_MEMORY), total.call(library.address(total, maxMemory))));
     library.add("fleetwarm_totalMemory", total);
 
     Procedure free = new Procedure();
     Word committed = ask(free, Needed.TOTAL_MEMORY);
-    Word shown = lesser(free, committed, free.call(library.address(free, maxMemory)));
+    Word shown = free.lesser(committed, free.call(library.address(free, maxMemory)));
     Word unused = ask(free, Needed.FREE_MEMORY);
-    free.give(free.subtract(unused, lesser(free, unused, free.subtract(committed, shown))));
+    free.give(free.subtract(unused, free.lesser(unused, free.subtract(committed, shown))));
     library.add("fleetwarm_freeMemory", free);
 
     int ofHeap = library.add("fleetwarm_heap_usage", usage(heapUsage));
@@ -144,8 +144,8 @@ final class PlainLimits {
             ? library.load(p, poolLimit)
             : heapLimit(p, p.load(usage, LIMIT), committed);
     p.store(usage, LIMIT, limit);
-    p.store(usage, COMMITTED, lesser(p, committed, limit));
-    p.store(usage, USED, lesser(p, p.load(usage, USED), limit));
+    p.store(usage, COMMITTED, p.lesser(committed, limit));
+    p.store(usage, USED, p.lesser(p.load(usage, USED), limit));
     p.give(usage);
     return p;
   }
@@ -161,7 +161,7 @@ final class PlainLimits {
     symbols.jumpUnlessOneOf(p, measure, done, Needed.PARALLEL_OLD);
     Word old =
         p.load(p.call(measure, p.buffer(LIMIT + Long.BYTES), library.load(p, pool)), COMMITTED);
-    Word least = p.subtract(committed, p.subtract(old, lesser(p, old, library.load(p, poolLimit))));
+    Word least = p.subtract(committed, p.subtract(old, p.lesser(old, library.load(p, poolLimit))));
     p.jumpIf(least, Test.BELOW, plain, done);
     p.set(plain, least);
     p.mark(done);
@@ -170,14 +170,5 @@ final class PlainLimits {
 
   private Word ask(Procedure p, Needed function) {
     return p.call(symbols.addressOf(p, function));
-  }
-
-  private static Word lesser(Procedure p, Word one, Word other) {
-    Label done = p.label();
-    Word lesser = p.variable(one);
-    p.jumpIf(one, Test.BELOW, other, done);
-    p.set(lesser, other);
-    p.mark(done);
-    return lesser;
   }
 }

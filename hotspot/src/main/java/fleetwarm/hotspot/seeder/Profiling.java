@@ -135,7 +135,7 @@ final class Profiling implements AutoCloseable {
 
   @Override
   public void close() {
-    thresholds.hold(false);
+    thresholds.restore();
     fullProfiles.close();
     phase = Phase.SETTLED;
   }

@@ -15,23 +15,26 @@ final class Thresholds {
     "Tier4BackEdgeThreshold"
   };
 
+  /** Without the last two, the JVM stops profiling while C2 has a backlog. */
+  private static final String[] OF_PROFILES = {
+    "Tier0ProfilingStartPercentage", "Tier0InvokeNotifyFreqLog", "Tier0Delay", "Tier3DelayOn"
+  };
+
   /** In a smaller one, the code that profiles could leave no room for C2's. */
   private static final long LEAST_CODE_CACHE_BYTES = 64 << 20;
 
   private static final int ANY_BACKLOG = 100_000;
   private static final int MAJOR_PERCENT = 40;
 
-  private final long[] addresses = new long[OF_C2.length];
-  private final long[] usual = new long[OF_C2.length];
+  private final Usual ofC2 = new Usual(OF_C2);
+  private final Usual ofProfiles = new Usual(OF_PROFILES);
   private final boolean mayHold;
 
   Thresholds() {
     boolean given =
         VmFlags.isGiven("CompileThresholdScaling") || VmFlags.isGiven("CompilationMode");
-    for (int i = 0; i < OF_C2.length; i++) {
-      addresses[i] = VmFlags.addressOf(OF_C2[i]);
-      usual[i] = Raw.word(addresses[i]);
-      given |= VmFlags.isGiven(OF_C2[i]);
+    for (String flag : OF_C2) {
+      given |= VmFlags.isGiven(flag);
     }
     mayHold =
         !given
@@ -49,11 +52,16 @@ final class Thresholds {
    * a young process takes, and each instance would lose that code during its boot.
    */
   static void profileFromTheFirstCall() {
-    setUnlessGiven("Tier0ProfilingStartPercentage", 0);
-    setUnlessGiven("Tier0InvokeNotifyFreqLog", 0);
-    // Otherwise the JVM stops profiling while C2 has a backlog.
-    setUnlessGiven("Tier0Delay", ANY_BACKLOG);
-    setUnlessGiven("Tier3DelayOn", ANY_BACKLOG);
+    long[] values = {0, 0, ANY_BACKLOG, ANY_BACKLOG};
+    for (int i = 0; i < values.length; i++) {
+      setUnlessGiven(OF_PROFILES[i], values[i]);
+    }
+  }
+
+  /** Brings back the JVM's own rules, as nobody makes room for more profiles from now on. */
+  void restore() {
+    ofC2.restore();
+    ofProfiles.restore();
   }
 
   /** With a whole profile, a receiver is worth a test of its own long before it has 90%. */
@@ -63,8 +71,33 @@ final class Thresholds {
 
   /** It allocates nothing, so that a full heap cannot keep C2 held. */
   void hold(boolean held) {
-    for (int i = 0; i < addresses.length; i++) {
-      Raw.UNSAFE.putLongVolatile(null, addresses[i], held ? Integer.MAX_VALUE : usual[i]);
+    if (!held) {
+      ofC2.restore();
+      return;
+    }
+    for (long address : ofC2.addresses) {
+      Raw.UNSAFE.putLongVolatile(null, address, Integer.MAX_VALUE);
+    }
+  }
+
+  /** The values that some flags had at first. */
+  private static final class Usual {
+    final long[] addresses;
+    private final long[] values;
+
+    Usual(String[] flags) {
+      addresses = new long[flags.length];
+      values = new long[flags.length];
+      for (int i = 0; i < flags.length; i++) {
+        addresses[i] = VmFlags.addressOf(flags[i]);
+        values[i] = Raw.word(addresses[i]);
+      }
+    }
+
+    void restore() {
+      for (int i = 0; i < addresses.length; i++) {
+        Raw.UNSAFE.putLongVolatile(null, addresses[i], values[i]);
+      }
     }
   }
 

@@ -35,8 +35,10 @@ public final class Suspension {
   private Suspension() {}
 
   /**
-   * Returns whether it ran until this call. It spares the caller's own carrier, and the threads of the VM and of native agents, but for that which calls the service's listeners. One in a critical region of JNI would hold up collections, so it runs until it is
-   * caught outside, which may take more calls. So does one that holds the given lock.
+   * Returns whether it ran until this call. It spares the caller's own carrier, and the threads of
+   * the VM and of native agents, but for that which calls the service's listeners. One in a
+   * critical region of JNI would hold up collections, so it runs until it is caught outside, which
+   * may take more calls. So does one that holds the given lock.
    */
   public static boolean suspend(Thread thread, Object lock) {
     return Native.run(SUSPEND, thread, lock, 0, 0) != 0;
