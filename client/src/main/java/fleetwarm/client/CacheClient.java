@@ -7,7 +7,6 @@ import fleetwarm.protocol.Census;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
@@ -46,7 +45,7 @@ public final class CacheClient implements AutoCloseable {
       Approach approach) {
     public Config {
       Label.checkCohort(cohort);
-      Note.checkName(name);
+      Label.checkBuildName(name);
       fingerprint = key.scope().place(fingerprint);
     }
 

@@ -24,6 +24,19 @@ public record Label(Hash fingerprint, String routine, String cohort, long hotnes
     Limits.check("a cohort name's length", cohort.length(), Limits.COHORT_CHARS);
   }
 
+  /** Throws {@link IllegalArgumentException} with a message for the user. Empty means no name. */
+  public static void checkBuildName(String name) {
+    boolean valid = name.length() <= Note.NAME_CHARS && name.strip().equals(name);
+    for (int i = 0; valid && i < name.length(); i++) {
+      valid = !Character.isISOControl(name.charAt(i));
+    }
+    if (!valid) {
+      throw new IllegalArgumentException(
+          "a build's name has at most 128 characters, no control characters, and no space at"
+              + " either end");
+    }
+  }
+
   static Label read(ByteReader in) {
     return new Label(Hash.read(in), in.string(), in.string(), in.unsigned(), in.unsigned());
   }

@@ -128,19 +128,6 @@ public record Note(Kind kind, String text, long number) {
     return end < 0 ? "" : text.substring(end + 1);
   }
 
-  /** Throws {@link IllegalArgumentException} with a message for the user. Empty means no name. */
-  public static void checkName(String name) {
-    boolean valid = name.length() <= NAME_CHARS && name.strip().equals(name);
-    for (int i = 0; valid && i < name.length(); i++) {
-      valid = !Character.isISOControl(name.charAt(i));
-    }
-    if (!valid) {
-      throw new IllegalArgumentException(
-          "a build's name has at most 128 characters, no control characters, and no space at"
-              + " either end");
-    }
-  }
-
   public static boolean isNote(String routine) {
     return routine.startsWith(MARK);
   }

@@ -1,6 +1,6 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Label;
 import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -27,7 +27,7 @@ final class RunOptions {
     } else if (id.isEmpty() && command.getParseResult().hasMatchedOption("--run")) {
       throw new ParameterException(command, "--run is empty");
     }
-    Note.checkName(name);
+    Label.checkBuildName(name);
   }
 
   Seeding in(Survey survey) throws IOException {

@@ -76,7 +76,7 @@ final class NoteCheck {
     require(bytes.length <= kind.mostBytes(), kind, "has at most " + kind.mostBytes() + " bytes");
     if (kind == Note.Kind.NAME) {
       try {
-        Note.checkName(new String(bytes, UTF_8));
+        Label.checkBuildName(new String(bytes, UTF_8));
       } catch (IllegalArgumentException e) {
         throw new MalformedException(String.valueOf(e.getMessage()));
       }

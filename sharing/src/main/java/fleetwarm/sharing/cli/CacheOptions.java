@@ -9,7 +9,6 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
@@ -68,7 +67,7 @@ public final class CacheOptions {
   /** Checks the values, once all options are read. */
   public void check() throws UsageException {
     try {
-      Note.checkName(name);
+      Label.checkBuildName(name);
       if (!cache.isBlank()) {
         addresses = Address.parseList(cache);
         relay = relayText.isBlank() ? null : Address.parseOne(relayText);
