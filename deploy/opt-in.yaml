@@ -23,6 +23,7 @@ spec:
           command: [/bin/sh, /opt/fleetwarm/deploy/copy-agent.sh, /opt/fleetwarm-agent]
           volumeMounts:
             - {name: fleetwarm-agent, mountPath: /opt/fleetwarm-agent}
+          # If the namespace has a LimitRange, put your container's resources here.
           resources:
             requests: {cpu: 100m, memory: 32Mi}
             limits: {cpu: 100m, memory: 32Mi}

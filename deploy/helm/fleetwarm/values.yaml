@@ -43,6 +43,12 @@ expiry:
   policy: ""
   schedule: "@hourly"
 
+jobs:
+  # For the Jobs that store keys, expire builds and change the members. Empty for those of the nodes.
+  resources: {}
+  # The removal of members fails after so long. Keep it below Helm's --timeout, which is 300 s by default.
+  removalSeconds: 240
+
 # Whether a pod can opt in with an annotation, where Kubernetes has MutatingAdmissionPolicy.
 # Only one release in a cluster can have this on.
 annotation: true

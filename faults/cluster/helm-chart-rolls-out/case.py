@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import re
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,6 +13,7 @@ import yaml
 from boxes import JDK, SHOP, Image, Network, run
 from kubelet import Kubelet, eventually, get, passes_probes
 from kubernetes import BIN, ControlPlane
+from saved import Saved
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
 home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
@@ -90,7 +92,7 @@ def check_opting_in():
     def admitted(pod):
         return create("probe", pod, "--dry-run=server")["spec"]
 
-    annotated = eventually("the policy is in force", lambda: (s := admitted(template(OPT_IN))).get("volumes") and s)
+    eventually("the policy is in force", lambda: admitted(template(OPT_IN)).get("volumes"))
     assert "initContainers" not in admitted(template({})), "a pod without the annotation was changed"
     clashing = template(OPT_IN)
     clashing["spec"]["volumes"] = [{"name": "fleetwarm-key", "emptyDir": {}}]
@@ -103,7 +105,10 @@ def check_opting_in():
     two["spec"]["containers"].insert(0, two["spec"]["containers"][0] | {"name": "proxy"})
     assert ["env" in container for container in admitted(two)["containers"]] == [False, True]
 
-    spec = {"replicas": 0, "selector": {"matchLabels": {"app": "shop"}}, "template": template({})}
+    sized, size = template({}), {"cpu": "100m", "memory": "32Mi"}
+    sized["spec"]["containers"][0]["resources"] = {"requests": size, "limits": size}
+    annotated = admitted(sized | {"metadata": template(OPT_IN)["metadata"]})
+    spec = {"replicas": 0, "selector": {"matchLabels": {"app": "shop"}}, "template": sized}
     deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "shop"}, "spec": spec}
     api.must("kubectl create -n production -f -", text=json.dumps(deployment))
     api.must(f"kubectl patch -n production deployment shop --patch-file {deploy}/opt-in.yaml")
@@ -160,6 +165,11 @@ def resize():
         api.must(f"kubectl patch pod {name} -n fleetwarm --subresource=status --type=merge -p", succeeded)
         shrinking.result()
     eventually("their pods are gone", lambda: not any(api.get("fleetwarm", f"pod/fleetwarm-{i}") for i in (3, 4)))
+    for node in nodes[3:]:
+        os.kill(node.pid(), signal.SIGSTOP)
+    saved.check("the shrinking")
+    for node in nodes[3:]:
+        os.kill(node.pid(), signal.SIGCONT)
     # Their processes stand for new pods on the volumes that were kept.
     upgrade(5)
     run_job(f"fleetwarm-add-{revision + 2}-")
@@ -236,10 +246,11 @@ kubelet = Kubelet(api, network, build_images(), work, limits_memory=False)
 try:
     check_templates()
     install()
-    check_opting_in()
-    roll_out()
-    expire()
-    resize()
+    saved = Saved(kubelet.images["fleetwarm:0.1.0"], home, work)
+    for step in check_opting_in, roll_out, expire, resize:
+        step()
+        saved.check(step.__name__)
     fetch_aot_cache(add_relays())
+    saved.check("the relays")
 except Exception as failure:
     sys.exit(kubelet.report(failure))

@@ -38,6 +38,12 @@ securityContext:
     drop: [ALL]
 {{- end }}
 
+{{/* A quota or a LimitRange that admits the nodes' figures admits them for a Job too. */}}
+{{- define "fleetwarm.jobContainer" -}}
+resources: {{ (.Values.jobs).resources | default .Values.nodes.resources | toJson }}
+{{ include "fleetwarm.containerSecurity" . }}
+{{- end }}
+
 {{- define "fleetwarm.keyVolume" -}}
 - name: key
   secret:

@@ -44,6 +44,7 @@ spec:
   mutations:
     - patchType: JSONPatch
       jsonPatch:
+        # With the service's own resources, the init container passes any LimitRange and adds nothing to the pod's.
         expression: >
           (has(object.spec.volumes) ? [] : [JSONPatch{op: "add", path: "/spec/volumes", value: []}]) +
           (has(object.spec.initContainers) ? [] : [JSONPatch{op: "add", path: "/spec/initContainers", value: []}]) +
@@ -58,13 +59,12 @@ spec:
               image: {{ quote $.Values.image }},
               command: ["/bin/sh", "/opt/fleetwarm/deploy/copy-agent.sh", "/opt/fleetwarm-agent"],
               volumeMounts: [Object.spec.initContainers.volumeMounts{name: "fleetwarm-agent", mountPath: "/opt/fleetwarm-agent"}],
-              resources: Object.spec.initContainers.resources{
-                requests: {"cpu": "100m", "memory": "32Mi"}, limits: {"cpu": "100m", "memory": "32Mi"}},
               securityContext: Object.spec.initContainers.securityContext{
                 runAsNonRoot: true, runAsUser: 10001, allowPrivilegeEscalation: false, readOnlyRootFilesystem: true,
                 capabilities: Object.spec.initContainers.securityContext.capabilities{drop: ["ALL"]},
                 seccompProfile: Object.spec.initContainers.securityContext.seccompProfile{type: "RuntimeDefault"}}}}
-          ]
+          ] + (!has(variables.container.resources) ? [] : [JSONPatch{op: "copy", from: variables.at + "/resources",
+            path: "/spec/initContainers/" + string(size(object.spec.?initContainers.orValue([]))) + "/resources"}])
     - patchType: JSONPatch
       jsonPatch:
         # The container's own variables win, but for those that are extended.

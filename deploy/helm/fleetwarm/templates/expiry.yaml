@@ -16,6 +16,7 @@ spec:
     spec:
       # A run that cannot do its work stays failed, so that an alert sees it.
       backoffLimit: 0
+      activeDeadlineSeconds: 1800
       template:
         spec:
           restartPolicy: Never
@@ -28,7 +29,7 @@ spec:
               env:
                 - {name: FLEETWARM_CACHE, value: {{ include "fleetwarm.cache" $ | quote }}}
                 - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm/fleet.key}
-              {{- include "fleetwarm.containerSecurity" $ | nindent 14 }}
+              {{- include "fleetwarm.jobContainer" $ | nindent 14 }}
               volumeMounts:
                 - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
                 - {name: policy, mountPath: /etc/fleetwarm-expiry, readOnly: true}

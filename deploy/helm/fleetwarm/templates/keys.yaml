@@ -53,8 +53,10 @@ apiVersion: batch/v1
 kind: Job
 metadata:
   # It runs at each upgrade, which is how the keys follow a new fleet key.
-  name: {{ $job }}-{{ .Release.Revision }}
+  # Under "helm template" the revision is always 1, so other values must make another Job too.
+  name: {{ trunc 48 $job }}-{{ .Release.Revision }}-{{ toJson .Values | sha256sum | trunc 8 }}
 spec:
+  activeDeadlineSeconds: 1800
   template:
     spec:
       restartPolicy: Never
@@ -66,7 +68,7 @@ spec:
           command: [/bin/sh, /work/derive.sh]
           env:
             - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm/fleet.key}
-          {{- include "fleetwarm.containerSecurity" . | nindent 10 }}
+          {{- include "fleetwarm.jobContainer" . | nindent 10 }}
           volumeMounts:
             - {name: steps, mountPath: /work/derive.sh, subPath: derive.sh, readOnly: true}
             - {name: derived, mountPath: /work/keys}
@@ -75,7 +77,7 @@ spec:
         - name: store
           image: {{ required "keys.services needs keys.kubectlImage" .Values.keys.kubectlImage | quote }}
           args: [apply, --server-side, --force-conflicts, --kustomize, /work]
-          {{- include "fleetwarm.containerSecurity" . | nindent 10 }}
+          {{- include "fleetwarm.jobContainer" . | nindent 10 }}
           volumeMounts:
             - {name: steps, mountPath: /work/kustomization.yaml, subPath: kustomization.yaml, readOnly: true}
             - {name: derived, mountPath: /work/keys, readOnly: true}

@@ -1,23 +1,71 @@
-{{- /* Has the members follow nodes.count. */}}
-{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- /* Has the members follow nodes.count. "helm template" sees no cluster, and gets none of this. */}}
+{{- with lookup "v1" "PersistentVolumeClaim" .Release.Namespace "" }}
 {{- $name := $.Release.Name }}{{ $count := int $.Values.nodes.count }}
-{{- $shrinks := lt $count (int .spec.replicas) }}
+{{- $volumes := 0 }}
+{{- range $claim := .items }}{{ range $i := until 7 }}
+{{- if eq $claim.metadata.name (print "data-" $name "-" $i) }}{{ $volumes = max $volumes (add1 $i) }}{{ end }}
+{{- end }}{{ end }}
+{{- $shrinks := false }}{{ $grows := false }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- $shrinks = lt $count (int .spec.replicas) }}
 {{- /* Pods that an earlier upgrade has yet to add are not ready. */}}
-{{- if or $shrinks (gt $count (int .status.readyReplicas)) }}
+{{- $grows = gt $count (int .status.readyReplicas) }}
+{{- else }}
+{{- $grows = gt $volumes 0 }}
+{{- $kept := lookup "v1" "ConfigMap" $.Release.Namespace (print $name "-members") | dig "data" "count" $volumes | int }}
+{{- if and $grows (gt $kept $count) }}
+{{- fail (printf "the volumes data-%s-* are of a cluster of %d nodes, which saves nothing until all have started. Install with nodes.count=%d and then upgrade to %d, or delete those volumes for an empty cache" $name $kept $kept $count) }}
+{{- end }}
+{{- end }}
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ $name }}-members
+  # It outlasts the release, as the volumes do.
+  annotations: {helm.sh/resource-policy: keep}
+data: {count: {{ quote $count }}}
+---
+# This Job has no pod. Helm deletes the Job of that name before it makes this one, which ends a failed upgrade's removal.
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $name }}-{{ ternary "remove" "add" $shrinks }}-{{ $.Release.Revision }}
-  {{- /* Adding is no hook: "helm upgrade --wait" would wait for the new pods first. */}}
-  {{- if $shrinks }}
+  name: {{ $name }}-remove
   annotations:
-    helm.sh/hook: pre-upgrade
-    helm.sh/hook-delete-policy: hook-succeeded
-  {{- end }}
+    helm.sh/hook: pre-rollback,pre-delete{{ if not $shrinks }},pre-upgrade{{ end }}
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 spec:
+  completions: 0
   template:
     spec:
       restartPolicy: Never
+      {{- include "fleetwarm.podSecurity" $ | nindent 6 }}
+      containers:
+        - name: none
+          image: {{ quote $.Values.image }}
+          {{- include "fleetwarm.jobContainer" $ | nindent 10 }}
+{{- if or $shrinks $grows }}
+{{- $seconds := ternary (int (($.Values.jobs).removalSeconds | default 240)) 4500 $shrinks }}
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  {{- if $shrinks }}
+  name: {{ $name }}-remove
+  annotations:
+    helm.sh/hook: pre-upgrade
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+  {{- else }}
+  {{- /* Adding is no hook: "helm upgrade --wait" would wait for the new pods first. */}}
+  name: {{ $name }}-add-{{ $.Release.Revision }}
+  {{- end }}
+spec:
+  activeDeadlineSeconds: {{ $seconds }}
+  # After an install, each try fails until the nodes have opened their stores.
+  backoffLimit: 20
+  template:
+    spec:
+      restartPolicy: Never
+      terminationGracePeriodSeconds: 1
       automountServiceAccountToken: false
       {{- include "fleetwarm.podSecurity" $ | nindent 6 }}
       containers:
@@ -28,6 +76,8 @@ spec:
             - {{ ternary "remove" "add" $shrinks }}
             {{- if $shrinks }}
             - --if-member
+            {{- /* The deadline deletes the pod and its log, so the command gives up sooner. */}}
+            - --timeout={{ div (mul $seconds 3) 4 }}s
             {{- end }}
             {{- range ternary (untilStep $count 7 1) (until $count) $shrinks }}
             - {{ $name }}-{{ . }}.{{ $name }}:7400
@@ -35,7 +85,7 @@ spec:
           env:
             - {name: FLEETWARM_CACHE, value: {{ include "fleetwarm.cache" $ | quote }}}
             - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm/fleet.key}
-          {{- include "fleetwarm.containerSecurity" $ | nindent 10 }}
+          {{- include "fleetwarm.jobContainer" $ | nindent 10 }}
           volumeMounts:
             - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
       volumes:
