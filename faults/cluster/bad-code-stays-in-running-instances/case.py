@@ -17,6 +17,11 @@ def left_its_frame(name):
     return "Mart.spin" in f.rig.log(name).split("spinning")[-1]
 
 
+def lacks_only_a_count():
+    code, said = f.rig.run("revoke", "mart")
+    return code == 1 and "3 of 3 instances" in said and "the revocation is saved, but not every member" in said
+
+
 def has_heard(name):
     return until(lambda: "code is revoked" in f.rig.log(name), 60)
 
@@ -41,7 +46,7 @@ says("revoke counts them, with a node down", 1, "2 of 3 instances", "revoke", "-
 f.expect("those have left the running frame", until(lambda: left_its_frame("a") and left_its_frame("b"), 10))
 f.running["frozen"].send_signal(signal.SIGCONT)
 f.expect("the third does when it is back", until(lambda: left_its_frame("frozen"), 60))
-says("and is counted", 0, "3 of 3 instances", "revoke", "--timeout", "60s", "mart")
+f.expect("and is counted, so that only the missing node's count fails the command", until(lacks_only_a_count, 60))
 for name in list(f.running):
     f.kill(name)
 

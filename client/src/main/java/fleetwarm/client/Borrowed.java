@@ -40,6 +40,10 @@ final class Borrowed {
     }
   }
 
+  synchronized void clear() {
+    loans.clear();
+  }
+
   synchronized int size() {
     return loans.size();
   }

@@ -10,6 +10,7 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Roll;
 import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.time.Duration;
@@ -205,6 +206,30 @@ public final class CacheAdmin implements AutoCloseable {
     return censuses;
   }
 
+  /** Asks these addresses for a build's instances, and tells why any gives no roll. */
+  public List<Roll> rolls(List<Address> asked, Hash fingerprint, Consumer<String> problems)
+      throws InterruptedException {
+    List<Link> chosen = links.all().stream().filter(link -> asked.contains(link.address)).toList();
+    Broadcast broadcast =
+        new Broadcast(chosen, new Request.TakeRoll(fingerprint), Clock.after(timeoutMs));
+    List<Call> silent = new ArrayList<>(broadcast.calls());
+    List<Roll> rolls = new ArrayList<>();
+    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
+      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Roll told) {
+        rolls.add(told);
+        silent.remove(event.call());
+      }
+    }
+    for (Call call : silent) {
+      problems.accept(
+          Call.isOfAnEarlierRelease(call.problem())
+              ? call.link.address
+                  + " runs an earlier release, and may hand out the code: upgrade it"
+              : call.problem());
+    }
+    return rolls;
+  }
+
   /** Retires a build unless it is pinned or revoked. */
   public long retire(Hash fingerprint) throws IOException, InterruptedException {
     return retire(fingerprint, build -> "");
@@ -221,19 +246,23 @@ public final class CacheAdmin implements AutoCloseable {
   public long retire(Hash fingerprint, Function<NodeStatus.Build, String> objections)
       throws IOException, InterruptedException {
     return retireUnless(
-        fingerprint, build -> build.notes().revoked() ? "is revoked" : objections.apply(build));
+        fingerprint,
+        /* isPurge= */ false,
+        build -> build.notes().revoked() ? "is revoked" : objections.apply(build));
   }
 
   /** Retires a build that is revoked, and so ends that without letting its code back in. */
   public long purge(Hash fingerprint) throws IOException, InterruptedException {
-    return retireUnless(fingerprint, build -> build.notes().revoked() ? "" : "is not revoked");
+    return retireUnless(
+        fingerprint, /* isPurge= */ true, build -> build.notes().revoked() ? "" : "is not revoked");
   }
 
-  private long retireUnless(Hash fingerprint, Function<NodeStatus.Build, String> objections)
+  private long retireUnless(
+      Hash fingerprint, boolean isPurge, Function<NodeStatus.Build, String> objections)
       throws IOException, InterruptedException {
     checkMayChange();
     checkOneCluster();
-    return new Retirer(links, timeoutMs).retire(place(fingerprint), objections);
+    return new Retirer(links, timeoutMs).retire(place(fingerprint), isPurge, objections);
   }
 
   /** Throws unless the addresses lead to one cluster alone. Nothing is dropped without this. */

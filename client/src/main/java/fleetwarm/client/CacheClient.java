@@ -348,6 +348,11 @@ public final class CacheClient implements AutoCloseable {
     desk.warmth.setRevoked(true);
   }
 
+  /** How often the build has been purged, as far as the receiver was told; -1 before any answer. */
+  public long purges() {
+    return desk.inbox.purges();
+  }
+
   public Counters counters() {
     return desk.meters.snapshot();
   }

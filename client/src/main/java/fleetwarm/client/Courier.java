@@ -63,6 +63,9 @@ final class Courier {
   Outcome deliver(Parcel parcel) throws InterruptedException {
     PublishAttempt.State state = attempt(parcel);
     if (state == PublishAttempt.State.OTHER_EPOCH) {
+      if (!parcel.mayGoTo(epoch)) {
+        return Outcome.FAILED;
+      }
       state = attempt(parcel);
     }
     if (state == PublishAttempt.State.SAVED) {

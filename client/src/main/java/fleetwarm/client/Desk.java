@@ -1,5 +1,6 @@
 package fleetwarm.client;
 
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Catalog;
 
 /**
@@ -23,6 +24,7 @@ final class Desk {
   final Reports reports;
   final Announcer announcer;
   final Inbox inbox;
+  final Purges purges;
 
   Desk(Receiver receiver, long budgetBytes) {
     this(receiver, budgetBytes, new Meters());
@@ -42,8 +44,15 @@ final class Desk {
     lends = receiver instanceof Keeper;
     outbox = new Outbox(meters, publisherId, budgetBytes);
     reports = new Reports();
+    purges = new Purges(outbox, borrowed);
     announcer = new Announcer();
     inbox = new Inbox(receiver, publisherId, meters, announcer);
+  }
+
+  /** Takes what an answer to a poll says of revocations and purges. */
+  void hear(Answer.Segments head) {
+    purges.learn(head.purges());
+    inbox.hear(head, warmth);
   }
 
   /** An eighth of the heap. */

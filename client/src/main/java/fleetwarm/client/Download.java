@@ -4,6 +4,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Segment;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rest of the response that won a {@link Race}, on the owner's thread, for as long as its
@@ -35,6 +36,7 @@ final class Download {
   private long deadlineNs;
   private boolean isRenewed;
   private long headwayBytes;
+  private @Nullable RevocationWatch watch;
 
   Download(Call call, Pace pace, long deadlineNs) {
     this.call = call;
@@ -48,6 +50,11 @@ final class Download {
     Download download = new Download(call, pace, Clock.after(HEADWAY_MS));
     download.isRenewed = true;
     return download;
+  }
+
+  /** Has the watch start even in the middle of a slow frame. */
+  void watchWith(RevocationWatch other) {
+    watch = other;
   }
 
   /** The response's first frame. */
@@ -91,6 +98,9 @@ final class Download {
       }
       if (isWhole) {
         return;
+      }
+      if (watch != null) {
+        watch.startIfDue();
       }
       spentNs += waitedNs;
       quietNs = before == frames.bodyLeft() ? quietNs + waitedNs : 0;

@@ -72,6 +72,11 @@ final class Follower implements Runnable {
   private boolean connected;
   private boolean justBooted;
   private boolean hasCaughtUp;
+
+  /** Whether it asks as if it had read nothing, since the receiver has dropped all that. */
+  private boolean startsOver;
+
+  private int era;
   private boolean movedForSpeed;
   private volatile boolean closed;
 
@@ -127,6 +132,7 @@ final class Follower implements Runnable {
   private int step() throws InterruptedException {
     followMembers();
     chooseWay();
+    era = inbox.era();
     long startNs = System.nanoTime();
     Call call;
     try {
@@ -142,10 +148,11 @@ final class Follower implements Runnable {
     }
     node = call.link.index;
     lastAnswered = call.link;
+    RevocationWatch watch = new RevocationWatch(config, network, desk);
     Answer.Segments answer;
     try {
       // A long poll's wait says nothing of the nodes' load.
-      answer = download(call, connected ? 0 : System.nanoTime() - startNs);
+      answer = download(call, watch, connected ? 0 : System.nanoTime() - startNs);
     } catch (Download.Outpaced slow) {
       node = slow.fasterNode;
       movedForSpeed = true;
@@ -155,10 +162,13 @@ final class Follower implements Runnable {
       call.fail(e);
       return failOver();
     } finally {
+      watch.close();
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
-    if (answer.isRevoked()) {
-      return heedRevocation();
+    if (inbox.isRevoked()) {
+      // A partial pack may lack the revocation too.
+      boolean isLifted = !answer.isRevoked() && !answer.isPartial() && inbox.lift(era);
+      return isLifted ? startOver() : heedRevocation();
     }
     justBooted = position.length == 0;
     // Not before the first poll is over: it brings all that a stale pack lacked.
@@ -192,11 +202,19 @@ final class Follower implements Runnable {
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
   }
 
+  private int startOver() {
+    desk.warmth.setRevoked(false);
+    position = Cursor.START.position();
+    startsOver = true;
+    emptyAnswers = 0;
+    endSideFeed();
+    return 0;
+  }
+
   /**
    * Nodes may answer at once from now on, so it pauses. It hurries until it has told of its drop.
    */
   private int heedRevocation() {
-    inbox.revoked(true);
     endSideFeed();
     emptyAnswers = 0; // No long poll, as a lift may bring nothing that would end it.
     connected = true;
@@ -293,19 +311,20 @@ final class Follower implements Runnable {
   }
 
   private Request request(int waitMs) {
-    Cursor cursor = new Cursor(reader.chain(), position);
+    Cursor cursor = new Cursor(startsOver ? 0 : reader.chain(), position);
     toldState = desk.warmth.state();
     return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs, toldState);
   }
 
-  private Answer.Segments download(Call call, long answerNs) throws IOException {
+  private Answer.Segments download(Call call, RevocationWatch watch, long answerNs)
+      throws IOException {
     Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
-    // A partial pack may lack the revocation too.
-    if (!answer.isRevoked() && !answer.isPartial()) {
-      desk.warmth.setRevoked(false);
-      inbox.revoked(false);
+    desk.hear(answer);
+    if (answer.isPartial() && answer.purges() < inbox.purges()) {
+      throw new IOException("the node has missed a purge");
     }
+    download.watchWith(watch);
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
       // Without a herd, a long wait was more likely an outage.
       pace.expectBusyNodes(answer.crowd() >= HERD ? answerNs : BUSY_ANSWER_NS / 2);
@@ -316,7 +335,7 @@ final class Follower implements Runnable {
         && !answer.nonces().isEmpty()) {
       call.release();
       relay.begin(answer.crowd() >= HERD, network.meters.roundTripNs());
-      takeFrom(relay, call, answer.nonces());
+      takeFrom(relay, call, answer.nonces(), watch);
       nodesFailedAtTheRelay = 0;
       return answer;
     }
@@ -331,6 +350,10 @@ final class Follower implements Runnable {
       if (closed) {
         throw new IOException("the client is closed");
       }
+      if (inbox.isRevoked()) {
+        return answer;
+      }
+      watch.startIfDue();
       Segment segment = download.segment(nonce);
       if (movedForSpeed && segment.previous() == 0 && reader.chain() != 0) {
         pace.startedOver();
@@ -343,9 +366,11 @@ final class Follower implements Runnable {
   }
 
   /** If the relay fails, the same node is asked for the rest, and if the node does, another. */
-  private void takeFrom(RelayLink from, Call call, List<byte[]> nonces) throws IOException {
+  private void takeFrom(RelayLink from, Call call, List<byte[]> nonces, RevocationWatch watch)
+      throws IOException {
     try {
-      for (int i = 0; i < nonces.size() && !closed; i++) {
+      for (int i = 0; i < nonces.size() && !closed && !inbox.isRevoked(); i++) {
+        watch.startIfDue();
         Segment segment;
         try {
           segment = call.openSegment(nonces.get(i), from.fetch(call.link, nonces, i));
@@ -372,13 +397,14 @@ final class Follower implements Runnable {
   private void take(Segment segment) {
     Meters meters = network.meters;
     List<Received> entries = reader.read(segment, lends);
+    startsOver = false;
     inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     if (sideFeed != null) {
       sideFeed.deliverInTurn(entries);
       return;
     }
-    inbox.deliver(entries);
+    inbox.deliver(entries, era);
     if (!hasCaughtUp
         && meters.packBytes.get() + meters.feedBytes.get() > LARGE_PACK_BYTES
         && Clock.msSince(sinceNs) > LARGE_PACK_MS) {
@@ -387,7 +413,7 @@ final class Follower implements Runnable {
   }
 
   private void startSideFeed() {
-    sideFeed = new SideFeed(config, network, desk, sinceNs);
+    sideFeed = new SideFeed(config, network, desk, sinceNs, era);
     try {
       Threads.start("side-feed", sideFeed);
     } catch (OutOfMemoryError noThread) {

@@ -41,8 +41,7 @@ final class Guarantor {
   }
 
   /** Returns false if some entry of the batch was not found, or not saved. */
-  boolean settleBatch() throws InterruptedException {
-    Parcel parcel = new Parcel();
+  boolean settleBatch(Parcel parcel) throws InterruptedException {
     parcel.asksFirst = true;
     List<Loan> packed = new ArrayList<>();
     boolean foundAll = true;

@@ -1,5 +1,6 @@
 package fleetwarm.client;
 
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Received;
 import java.io.PrintWriter;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Stands before the {@link Receiver}, keeps its promises, and outlives whatever it throws. Any
@@ -31,15 +33,34 @@ final class Inbox {
   private volatile boolean closed;
   private volatile boolean revoked;
 
+  /** Grows with each word of a revocation or a lift. What was asked for before is out of date. */
+  private final AtomicInteger era = new AtomicInteger();
+
+  private volatile long purges;
+
   Inbox(Receiver receiver, long publisher, Meters meters, Announcer announcer) {
     this.receiver = receiver;
+    purges = receiver instanceof Keeper keeper ? keeper.knownPurges() : Purges.UNKNOWN;
     this.publisher = publisher;
     this.meters = meters;
     this.announcer = announcer;
   }
 
-  synchronized void deliver(List<Received> entries) {
-    if (revoked) {
+  int era() {
+    return era.get();
+  }
+
+  boolean isRevoked() {
+    return revoked;
+  }
+
+  /** As the receiver has been told of them. */
+  long purges() {
+    return purges;
+  }
+
+  synchronized void deliver(List<Received> entries, int askedInEra) {
+    if (revoked || askedInEra != era()) {
       return;
     }
     List<Received> fresh = new ArrayList<>(entries.size());
@@ -101,7 +122,38 @@ final class Inbox {
     }
   }
 
-  synchronized void revoked(boolean isRevoked) {
+  /** Takes the head of an answer. A purge stands for the revocation that it has ended. */
+  synchronized void hear(Answer.Segments head, Warmth warmth) {
+    if (closed) {
+      return;
+    }
+    boolean isPurged = purges != Purges.UNKNOWN && head.purges() > purges;
+    if (head.isRevoked() || isPurged) {
+      era.incrementAndGet();
+      if (!revoked) {
+        warmth.setRevoked(false);
+      }
+      synchronized (seen) {
+        seen.clear();
+      }
+      if (isPurged && receiver instanceof Keeper keeper) {
+        keeper.purged();
+      }
+      revoked(true);
+    }
+    purges = Math.max(purges, head.purges());
+  }
+
+  /** Returns false if a revocation has been heard of since the answer was asked for. */
+  synchronized boolean lift(int askedInEra) {
+    boolean isCurrent = era.compareAndSet(askedInEra, askedInEra + 1);
+    if (isCurrent) {
+      revoked(false);
+    }
+    return isCurrent;
+  }
+
+  private void revoked(boolean isRevoked) {
     if (isRevoked != revoked && !closed) {
       revoked = isRevoked;
       try {

@@ -12,4 +12,12 @@ public interface Keeper extends Receiver {
 
   /** What the catalog may take there, if that is more than its usual share of the heap. */
   long budgetBytes();
+
+  /** For one that keeps code from an earlier client: that one's {@link CacheClient#purges}. */
+  default long knownPurges() {
+    return Purges.UNKNOWN;
+  }
+
+  /** The revocation that it has been told of, or is told of next, was ended by a purge. */
+  default void purged() {}
 }

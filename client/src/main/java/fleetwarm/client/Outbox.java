@@ -30,6 +30,7 @@ final class Outbox {
   private String firstRefusal = "";
   private long abandoned;
   private boolean woken;
+  private @Nullable String refusesAs;
   private volatile @Nullable State shutAs;
   private volatile long shutNs;
 
@@ -51,6 +52,10 @@ final class Outbox {
     if (outcome != null) {
       abandoned += outcome == State.ABANDONED ? 1 : 0;
       publication.end(outcome, 0);
+      return;
+    }
+    if (refusesAs != null) {
+      refuse(publication, refusesAs);
       return;
     }
     publication.isPastBudget = bytes > budgetBytes;
@@ -162,6 +167,14 @@ final class Outbox {
     if (publication.state() == State.QUEUED) {
       firstRefusal = refused++ == 0 ? why : firstRefusal;
       end(publication, State.REFUSED, 0);
+    }
+  }
+
+  /** Refuses all that are queued, and if {@code isForGood} those to come too. */
+  synchronized void refuseAll(String why, boolean isForGood) {
+    refusesAs = isForGood ? why : refusesAs;
+    while (size() > 0) {
+      refuse(queue.first(), why);
     }
   }
 

@@ -2,6 +2,7 @@ package fleetwarm.client;
 
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ final class Parcel {
   /** What an attempt may take beyond the usual. */
   long extraMs;
 
+  /** It is sent to no epoch that has more purges before it. */
+  long purges = Purges.UNKNOWN;
+
   private long bytes;
 
   static Parcel of(List<Note> notes, CacheClient.Config config) {
@@ -31,6 +35,10 @@ final class Parcel {
       parcel.add(note.entry(config.fingerprint(), config.cohort()), List.of(note.chunk()));
     }
     return parcel;
+  }
+
+  boolean mayGoTo(long epoch) {
+    return purges == Purges.UNKNOWN || Epochs.purgesBefore(epoch) <= purges;
   }
 
   /** Returns whether there was room, which there always is for the first. */

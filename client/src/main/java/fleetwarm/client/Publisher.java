@@ -1,6 +1,7 @@
 package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
@@ -34,6 +35,7 @@ final class Publisher extends Thread {
   private final Reports reports;
   private final Announcer announcer;
   private final Borrowed borrowed;
+  private final Purges purges;
   private final Courier courier;
   private Witnesses witnesses = new Witnesses();
   private final Backoff backoff = new Backoff();
@@ -55,6 +57,10 @@ final class Publisher extends Thread {
     reports = desk.reports;
     announcer = desk.announcer;
     borrowed = desk.borrowed;
+    purges = desk.purges;
+    if (config.run().turn() != 0) {
+      purges.noteSeeder();
+    }
     courier = new Courier(config, network, new Warnings());
   }
 
@@ -136,7 +142,7 @@ final class Publisher extends Thread {
     loansRetryNs = Clock.after(loansBackoff.nextMs());
     Guarantor known = guarantor;
     guarantor = known = known != null ? known : new Guarantor(config, network, borrowed, courier);
-    boolean settled = known.settleBatch();
+    boolean settled = known.settleBatch(newParcel());
     if (settled) {
       loansBackoff.reset();
       loansRetryNs = System.nanoTime();
@@ -165,7 +171,7 @@ final class Publisher extends Thread {
 
   /** Returns false if the cache did not take it. */
   private boolean sendBatch() throws InterruptedException {
-    Parcel parcel = new Parcel();
+    Parcel parcel = newParcel();
     List<Publication> batch = pack(parcel);
     if (batch.isEmpty()) {
       return true;
@@ -257,7 +263,16 @@ final class Publisher extends Thread {
     }
   }
 
+  private Parcel newParcel() {
+    // It has the epoch 0 also before any node has answered.
+    if (courier.epoch() > 0) {
+      purges.learn(Epochs.purgesBefore(courier.epoch()));
+    }
+    return purges.newParcel();
+  }
+
   private void learnEpoch() {
+    purges.learn(Epochs.purgesBefore(courier.epoch()));
     if (announcer.learnEpoch(courier.epoch())) {
       witnesses = new Witnesses();
     }

@@ -42,7 +42,9 @@ public interface Receiver {
 
   /**
    * An operator has revoked the build's code, or has lifted that. Nothing is delivered in between.
-   * Stop running all that was received, and then call {@link CacheClient#reportRevoked}.
+   * Stop running all that was received, and then call {@link CacheClient#reportRevoked}. After a
+   * lift the whole pack comes again. A client that has missed a revocation and its purge is told of
+   * both.
    */
   default void revoked(boolean isRevoked) {}
 

@@ -27,6 +27,8 @@ final class SideFeed implements Runnable {
   private final CacheClient.Config config;
   private final Meters meters;
   private final Inbox inbox;
+  private final Desk desk;
+  private final int era;
   private final Links links;
   private final SegmentReader reader;
   private final Pace pace;
@@ -38,8 +40,10 @@ final class SideFeed implements Runnable {
   private volatile boolean closed;
 
   /** It asks for what the nodes have got since {@code sinceNs}. */
-  SideFeed(CacheClient.Config config, Network network, Desk desk, long sinceNs) {
+  SideFeed(CacheClient.Config config, Network network, Desk desk, long sinceNs, int era) {
     this.config = config;
+    this.desk = desk;
+    this.era = era;
     this.meters = network.meters;
     this.inbox = desk.inbox;
     this.sinceNs = sinceNs;
@@ -57,7 +61,7 @@ final class SideFeed implements Runnable {
   void deliverInTurn(List<Received> entries) {
     turn.lock();
     try {
-      inbox.deliver(entries);
+      inbox.deliver(entries, era);
     } finally {
       turn.unlock();
     }
@@ -111,9 +115,7 @@ final class SideFeed implements Runnable {
 
   private void read(Download download) throws IOException {
     Answer.Segments answer = download.answer(Answer.Segments.class);
-    if (answer.isRevoked()) {
-      inbox.revoked(true);
-    }
+    desk.hear(answer);
     for (byte[] nonce : answer.nonces()) {
       Segment segment = download.segment(nonce);
       meters.feedBytes.addAndGet(segment.bytes());

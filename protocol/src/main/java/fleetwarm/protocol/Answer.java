@@ -20,6 +20,7 @@ public sealed interface Answer
         Answer.Nearest,
         Answer.Casting,
         Census,
+        Roll,
         Answer.Retiring,
         Seating,
         NodeStatus {
@@ -47,6 +48,7 @@ public sealed interface Answer
           case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
           case Casting.KIND -> Casting.read(in);
           case Census.KIND -> Census.read(in);
+          case Roll.KIND -> Roll.read(in);
           case Seating.KIND -> Seating.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
@@ -108,6 +110,7 @@ public sealed interface Answer
    * @param crowd about how many instances of the build and cohort follow at this node
    * @param isPartial whether this is of a pack that may lack saved entries
    * @param isRevoked whether the build is; then no segments follow, and the position stays
+   * @param purges how often the build has been purged. Code from before the last must not run.
    */
   record Segments(
       byte[] position,
@@ -115,7 +118,8 @@ public sealed interface Answer
       int crowd,
       List<byte[]> nonces,
       boolean isPartial,
-      boolean isRevoked)
+      boolean isRevoked,
+      long purges)
       implements Answer {
     static final int KIND = 3;
 
@@ -133,12 +137,16 @@ public sealed interface Answer
 
     public Segments(
         byte[] position, int reportOneIn, int crowd, List<byte[]> nonces, boolean isPartial) {
-      this(position, reportOneIn, crowd, nonces, isPartial, false);
+      this(position, reportOneIn, crowd, nonces, isPartial, false, 0);
     }
 
     /** What a follower at this cursor gets in place of any code. */
     public static Segments revoked(Cursor cursor) {
-      return new Segments(cursor.position(), 1, 1, List.of(), false, true);
+      return new Segments(cursor.position(), 1, 1, List.of(), false, true, 0);
+    }
+
+    public Segments after(long otherPurges) {
+      return new Segments(position, reportOneIn, crowd, nonces, isPartial, isRevoked, otherPurges);
     }
 
     /**
@@ -163,7 +171,8 @@ public sealed interface Answer
       }
       boolean isPartial = in.remaining() > 0 && Fields.readFlag(in);
       boolean isRevoked = in.remaining() > 0 && Fields.readFlag(in);
-      return new Segments(position, reportOneIn, crowd, nonces, isPartial, isRevoked);
+      long purges = in.remaining() > 0 ? in.natural() : 0;
+      return new Segments(position, reportOneIn, crowd, nonces, isPartial, isRevoked, purges);
     }
 
     @Override
@@ -179,11 +188,14 @@ public sealed interface Answer
       for (byte[] nonce : nonces) {
         out.raw(nonce);
       }
-      if (isPartial || isRevoked) {
+      if (isPartial || isRevoked || purges > 0) {
         Fields.writeFlag(out, isPartial);
       }
-      if (isRevoked) {
-        Fields.writeFlag(out, true);
+      if (isRevoked || purges > 0) {
+        Fields.writeFlag(out, isRevoked);
+      }
+      if (purges > 0) {
+        out.unsigned(purges);
       }
     }
   }

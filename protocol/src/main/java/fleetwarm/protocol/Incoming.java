@@ -21,6 +21,8 @@ public final class Incoming {
 
   private static final int FIRST_REVISION_WITH_SENDERS = 2;
 
+  private static final int FIRST_REVISION_WITH_PURGES = 2;
+
   private final Sealer sealer;
   private final int key;
   private final byte[] body;
@@ -95,6 +97,11 @@ public final class Incoming {
     return isReader;
   }
 
+  /** The start of the nonce, which a client of any release draws once. */
+  public long caller() {
+    return ByteBuffer.wrap(Sealer.nonce(body)).getLong();
+  }
+
   /** The builds that the client's key reaches. */
   public Scope scope() {
     return scope;
@@ -121,6 +128,17 @@ public final class Incoming {
     return Sealer.revision(body) == 0 && scope.service().isEmpty();
   }
 
+  /** The answer without what the client's release could not read. */
+  private Answer readable(Answer answer) {
+    if (isOfFirstRevision()) {
+      return answer.forFirstRevision();
+    }
+    return answer instanceof Answer.Segments head
+            && Sealer.revision(body) < FIRST_REVISION_WITH_PURGES
+        ? head.after(0)
+        : answer;
+  }
+
   /** The body of the response. */
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();
@@ -133,7 +151,7 @@ public final class Incoming {
         && !head.nonces().isEmpty()) {
       out.u8(PACK_KEY_FOLLOWS).raw(SealedSegment.packKey(sealer, follow.fingerprint()));
     }
-    (isOfFirstRevision() ? answer.forFirstRevision() : answer).write(out);
+    readable(answer).write(out);
     // Another holder could put its own request behind the same nonce, so all of it is the context.
     return toHolder == null
         ? Conversation.CACHE.sealAnswer(sealer, body, out.toByteArray())

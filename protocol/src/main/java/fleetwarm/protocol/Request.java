@@ -39,6 +39,7 @@ public sealed interface Request {
               throw new MalformedException("this retire is of an earlier release; use the nodes'");
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
+          case TakeRoll.KIND -> new TakeRoll(Hash.read(in));
           case Bid.KIND -> Bid.read(in);
           case Members.KIND -> Members.read(in);
           case Inherit.KIND -> Inherit.read(in);
@@ -289,6 +290,16 @@ public sealed interface Request {
     }
   }
 
+  /** Answered by {@link Roll}, also by a node that is not ready. */
+  record TakeRoll(Hash fingerprint) implements OfBuild {
+    static final int KIND = 13;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+    }
+  }
+
   /** Asks which other seeded build is most like this one; answered by {@link Answer.Nearest}. */
   record Nearest(Hash fingerprint, Traits traits) implements OfBuild {
     static final int KIND = 10;
@@ -308,9 +319,16 @@ public sealed interface Request {
    * @param attempt a random id
    * @param tokens for a vote, those of all members' holds. A node draws its token anew for each
    *     hold, so a vote that was held up or recorded is good for nothing once that has ended.
+   * @param isPurge whether it also ends a revocation; see {@link Epochs}
    */
   record Retire(
-      Step step, Hash fingerprint, long cluster, long epoch, long attempt, List<Long> tokens)
+      Step step,
+      Hash fingerprint,
+      long cluster,
+      long epoch,
+      long attempt,
+      List<Long> tokens,
+      boolean isPurge)
       implements OfBuild {
     static final int KIND = 12;
 
@@ -329,20 +347,23 @@ public sealed interface Request {
       RELEASE
     }
 
+    public Retire(
+        Step step, Hash fingerprint, long cluster, long epoch, long attempt, List<Long> tokens) {
+      this(step, fingerprint, cluster, epoch, attempt, tokens, false);
+    }
+
     static Retire read(ByteReader in) {
-      Step[] steps = Step.values();
-      Retire retire =
-          new Retire(
-              steps[in.below(steps.length)],
-              Hash.read(in),
-              in.unsigned(),
-              in.natural(),
-              in.unsigned(),
-              new ArrayList<>());
+      Step step = Step.values()[in.below(Step.values().length)];
+      Hash fingerprint = Hash.read(in);
+      long cluster = in.unsigned();
+      long epoch = in.natural();
+      long attempt = in.unsigned();
+      List<Long> tokens = new ArrayList<>();
       for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {
-        retire.tokens.add(in.unsigned());
+        tokens.add(in.unsigned());
       }
-      return retire;
+      boolean isPurge = in.remaining() > 0 && Fields.readFlag(in);
+      return new Retire(step, fingerprint, cluster, epoch, attempt, tokens, isPurge);
     }
 
     @Override
@@ -351,6 +372,9 @@ public sealed interface Request {
       out.unsigned(cluster).unsigned(epoch).unsigned(attempt).unsigned(tokens.size());
       for (long token : tokens) {
         out.unsigned(token);
+      }
+      if (isPurge) {
+        Fields.writeFlag(out, true);
       }
     }
   }

@@ -21,6 +21,12 @@ public final class ClientTransport implements Transport {
   private final PrintStream log;
   private volatile boolean closed;
   private volatile boolean revoked;
+
+  /** A revocation lasts until the runtime has dropped its code, however soon it is lifted. */
+  private volatile boolean owesDrop;
+
+  private volatile boolean wasPurged;
+  private volatile long earlierPurges = -1;
   private volatile boolean isHushed;
   private volatile boolean expectsEntries = true;
   private volatile @Nullable Division division;
@@ -80,11 +86,27 @@ public final class ClientTransport implements Transport {
 
   @Override
   public boolean isRevoked() {
-    return revoked;
+    return revoked || owesDrop;
+  }
+
+  /** Whether the build has been purged since this transport first heard from the cache. */
+  public boolean wasPurged() {
+    return wasPurged;
+  }
+
+  /** For a runtime that keeps the code of a closed transport. Call it before {@link #start}. */
+  public void succeed(ClientTransport earlier) {
+    earlierPurges = earlier.purges();
+    owesDrop = earlier.owesDrop;
+  }
+
+  private synchronized long purges() {
+    return client == null ? earlierPurges : client.purges();
   }
 
   @Override
   public void reportRevoked() {
+    owesDrop = false;
     client().reportRevoked();
   }
 
@@ -120,7 +142,7 @@ public final class ClientTransport implements Transport {
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     client().counters().addTo(statistics);
-    statistics.put("revoked", revoked ? 1 : 0);
+    statistics.put("revoked", isRevoked() ? 1 : 0);
     statistics.put("entries_confirmed", client().confirmed());
   }
 
@@ -230,6 +252,16 @@ public final class ClientTransport implements Transport {
     }
 
     @Override
+    public long knownPurges() {
+      return earlierPurges;
+    }
+
+    @Override
+    public void purged() {
+      wasPurged = true;
+    }
+
+    @Override
     public void left(String routine) {
       inbox.left(routine);
     }
@@ -276,7 +308,10 @@ public final class ClientTransport implements Transport {
     @Override
     public void revoked(boolean isRevoked) {
       // The log may block, and a lift ends this transport, so the line goes between the two.
-      revoked |= isRevoked;
+      if (isRevoked) {
+        revoked = true;
+        owesDrop = true;
+      }
       inbox.tick();
       warn(
           isRevoked

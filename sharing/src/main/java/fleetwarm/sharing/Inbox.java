@@ -53,6 +53,7 @@ public final class Inbox {
   private final Blocks blocks;
   private final Runnable wake;
   private final Queue<Object> news = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger arrivals = new AtomicInteger();
   private final AtomicBoolean crowdInLine = new AtomicBoolean();
   private final AtomicInteger crowd = new AtomicInteger(NO_ANSWER);
 
@@ -90,6 +91,7 @@ public final class Inbox {
   private void add(Offer offer, long bytes) {
     try {
       news.add(new Arrival(offer, blocks, bytes));
+      arrivals.incrementAndGet();
     } catch (OutOfMemoryError e) {
       budget.give(bytes);
       decline(offer);
@@ -136,7 +138,11 @@ public final class Inbox {
 
   /** An {@link Arrival} or a {@link Signal}. */
   @Nullable Object poll() {
-    return news.poll();
+    Object next = news.poll();
+    if (next instanceof Arrival) {
+      arrivals.decrementAndGet();
+    }
+    return next;
   }
 
   /** Only once for each arrival. */
@@ -144,6 +150,10 @@ public final class Inbox {
     ByteReader name = blocks.read(arrival.name);
     blocks.free(arrival.name);
     return name;
+  }
+
+  boolean hasArrivals() {
+    return arrivals.get() > 0;
   }
 
   boolean isEmpty() {

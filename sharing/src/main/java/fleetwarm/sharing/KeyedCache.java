@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * "Get, or compile and publish", for code that depends on nothing but its key and the build's
  * fingerprint, such as the classes of a query. Any thread may call it. It keeps each value for its
- * own life.
+ * own life, unless that came from the cache and the build is revoked. So call {@link #get} for each
+ * use, and keep no value elsewhere.
  */
 public final class KeyedCache<V> implements AutoCloseable {
   /** From the start, a miss waits so long at most for the boot pack. The promise is 200 ms. */
@@ -49,6 +50,9 @@ public final class KeyedCache<V> implements AutoCloseable {
 
   private final Sharing<Object> sharing;
 
+  /** How often the cache's values have been dropped. The machine's lock guards it. */
+  private int drops;
+
   /**
    * Starts to fetch, and returns at once.
    *
@@ -72,7 +76,7 @@ public final class KeyedCache<V> implements AutoCloseable {
     try {
       long budget = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
       Sharing.Wiring wiring = new Sharing.Wiring(transport, this::wake, budget, new Random());
-      sharing = Sharing.start(ledger, new Observer<>() {}, wiring, startNs);
+      sharing = Sharing.start(ledger, new Revoker(), wiring, startNs);
     } finally {
       machine.unlock();
     }
@@ -154,6 +158,20 @@ public final class KeyedCache<V> implements AutoCloseable {
     }
   }
 
+  private final class Revoker implements Observer<Object> {
+    @Override
+    public void revoked(Sharing<Object> locked) {
+      drops++;
+      for (Item item : items.values()) {
+        if (item.isFromCache) {
+          item.isFromCache = false;
+          item.value = null;
+        }
+      }
+      locked.dropRevokedCode();
+    }
+  }
+
   private record Bytes(byte[] encode) implements Compiled<Object> {
     @Override
     public ClaimSet<Object> claims() {
@@ -175,6 +193,9 @@ public final class KeyedCache<V> implements AutoCloseable {
 
     private volatile @Nullable V value;
 
+    /** Of the value. The machine's lock guards it. */
+    private boolean isFromCache;
+
     Item(String key) {
       boolean plain = key.length() <= NAME_CHARS && key.chars().allMatch(c -> c >= ' ' && c <= '~');
       name = plain ? "=" + key : "#" + Hash.of(charsOf(key));
@@ -188,16 +209,28 @@ public final class KeyedCache<V> implements AutoCloseable {
       }
       // A name is numbered for good, so a key that the cache lacks is wanted only once it compiles.
       if (isCached()) {
-        made = loadCached(onMachine(locked -> slot()));
+        int dropsBefore = onMachine(locked -> drops);
+        V loaded = loadCached(onMachine(locked -> slot()));
+        if (loaded != null && onMachine(locked -> keepCached(loaded, dropsBefore))) {
+          return loaded;
+        }
       }
-      if (made == null) {
-        byte[] compiled = compiler.compile().clone();
-        made = load.apply(compiled.clone());
-        onMachine(locked -> submit(slot(), compiled));
-      }
+      byte[] compiled = compiler.compile().clone();
+      made = load.apply(compiled.clone());
+      onMachine(locked -> submit(slot(), compiled));
       bytes = null;
       value = made;
       return made;
+    }
+
+    /** Returns false if the build was revoked while the value was being loaded. */
+    private boolean keepCached(V loaded, int dropsBefore) {
+      isFromCache = drops == dropsBefore;
+      if (isFromCache) {
+        bytes = null;
+        value = loaded;
+      }
+      return isFromCache;
     }
 
     /** Tells whether the cache has named the key, and waits for that while the pack may come. */

@@ -280,6 +280,7 @@ public final class Sharing<W> {
     boolean isAllOut = true;
     for (int number = 0; number < routines.count(); number++) {
       isAllOut &= !isResting(number);
+      reliances.remove(number);
       Slot<W> slot = slot(number);
       Candidate<W> code = slot == null ? null : slot.installed();
       if (slot != null && code != null && code.isFromCache()) {
@@ -287,7 +288,8 @@ public final class Sharing<W> {
       }
     }
     stockroom.shrinkTo(0);
-    if (isAllOut) {
+    // What still waits in line came before the revocation. The next tick finds it gone.
+    if (isAllOut && !inbox.hasArrivals()) {
       transport.reportRevoked();
     }
   }

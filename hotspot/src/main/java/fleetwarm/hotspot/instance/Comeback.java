@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts an instance's {@link Work} anew after the service's heap was full. The error may have cut
- * any change to its tables short, so none of them is used again. Installed code stays. It also
- * starts it anew when a revocation is lifted, and as a seeder's once the instance is chosen.
+ * any change to its tables short, so none of them is used again. Installed code stays, and the next
+ * client learns whether it was revoked meanwhile. It also starts it anew when a revocation is
+ * lifted, and as a seeder's once the instance is chosen.
  */
 final class Comeback {
   /** Each wait is twice as long as the last, so a service that lives at its limit is left alone. */
@@ -25,6 +26,7 @@ final class Comeback {
   private final OverheadLimit limit;
   private final NativeMemory memory = new NativeMemory();
   private @Nullable Transport started;
+  private boolean mayHaveCode;
 
   Comeback(Instance instance, Monitor monitor) {
     this.instance = instance;
@@ -32,8 +34,21 @@ final class Comeback {
     limit = instance.room.limit();
   }
 
-  /** Until the exit. A seeder's hooks cannot be set twice, so it has one try. */
+  /**
+   * Until the exit. If it ends sooner, nobody would hear of a revocation, so all shared code goes.
+   */
   void share(Options options, Fingerprint build) throws InterruptedException {
+    try {
+      keepSharing(options, build);
+    } finally {
+      if (mayHaveCode && !instance.exiting) {
+        SharedCode.dropAll();
+      }
+    }
+  }
+
+  /** A seeder's hooks cannot be set twice, so it has one try. */
+  private void keepSharing(Options options, Fingerprint build) throws InterruptedException {
     for (long waitNs = FIRST_WAIT_NS; ; waitNs *= 2) {
       try {
         // One whose heap has been full is not fit to seed.
@@ -50,7 +65,7 @@ final class Comeback {
         }
       }
       monitor.stopped();
-      if (!instance.room.await(waitNs) || !clearAway()) {
+      if (!instance.room.await(waitNs) || !clearAway(/* wasFull= */ true)) {
         return;
       }
     }
@@ -63,7 +78,10 @@ final class Comeback {
         new Volunteer(
             options.configFor(build), isDeclared, new Work.Wake(instance), instance.log)) {
       work(options, build, volunteer);
-      if (instance.exiting || (monitor.hasReceivedCode() && !clearAway())) {
+      if (!instance.exiting && !instance.room.hasHeap()) {
+        SharedCode.dropAll(); // It follows no node while it waits for room.
+      }
+      if (instance.exiting || (monitor.hasReceivedCode() && !clearAway(/* wasFull= */ false))) {
         return;
       }
       Fingerprint covered = build.withCoverage();
@@ -90,19 +108,21 @@ final class Comeback {
       ClientTransport transport = monitor.connect(options, build, instance.log);
       Work work = new Work(instance, options, build, transport, memory, volunteer);
       started = transport;
+      mayHaveCode = !options.seed;
       work.run(monitor, limit);
     } while (!instance.exiting
         && !options.seed
         && (volunteer == null || !volunteer.isChosen())
-        && clearAway());
+        && clearAway(/* wasFull= */ false));
   }
 
-  private boolean clearAway() {
+  private boolean clearAway(boolean wasFull) {
     if (started != null) {
       started.close();
       started = null;
     }
-    boolean goesOn = instance.room.await(ENDING_NS);
+    boolean goesOn =
+        wasFull ? instance.room.await(ENDING_NS) : instance.room.awaitWithoutTrying(ENDING_NS);
     memory.freeBlocks();
     return goesOn;
   }

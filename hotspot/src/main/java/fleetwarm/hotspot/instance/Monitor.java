@@ -37,6 +37,8 @@ final class Monitor {
     seeding = options.seed;
     if (seeding) {
       made.expectNoEntries();
+    } else if (transport != null) {
+      made.succeed(transport);
     }
     transport = made;
     earlierInstalls = installsIn(latest);

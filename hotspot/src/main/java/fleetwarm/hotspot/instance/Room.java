@@ -74,7 +74,11 @@ final class Room {
    * {@code ExitOnOutOfMemoryError}.
    */
   boolean await(long leastNs) {
-    long tryNs = leastNs;
+    return await(leastNs, leastNs);
+  }
+
+  private boolean await(long leastNs, long firstTryNs) {
+    long tryNs = firstTryNs;
     try {
       for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
         var unused = Thread.interrupted();
@@ -97,6 +101,11 @@ final class Room {
     }
   }
 
+  /** The same for a heap that has not been full. It allocates nothing. */
+  boolean awaitWithoutTrying(long leastNs) {
+    return await(leastNs, 0);
+  }
+
   private boolean canAllocate() {
     try {
       limit().lift();
@@ -115,7 +124,7 @@ final class Room {
   }
 
   /** Garbage counts as used. */
-  private boolean hasHeap() {
+  boolean hasHeap() {
     long most = runtime.maxMemory();
     long free = most - runtime.totalMemory() + runtime.freeMemory();
     return free > HEAP_BYTES || free > most / 8;

@@ -111,7 +111,7 @@ final class Work implements Monitor.Source {
       } finally {
         // Also with a full heap, where each try of the client's costs the service two collections.
         if (hasSatOut) {
-          transport.close(); // What a seeder has not sent yet must not follow a purge.
+          transport.close();
         } else {
           role.sharing().close();
         }
@@ -124,9 +124,13 @@ final class Work implements Monitor.Source {
     return !instance.exiting && (seeds || volunteer == null || !volunteer.isChosen());
   }
 
-  /** No operator knows which instances were chosen, so those must stop by themselves. */
+  /**
+   * No operator knows which instances were chosen, so those must stop by themselves. A purge ends
+   * every seeder.
+   */
   private boolean isEndedByRevocation() {
-    return transport.isRevoked() && (!seeds || volunteer != null);
+    return (transport.isRevoked() && (!seeds || volunteer != null))
+        || (seeds && transport.wasPurged());
   }
 
   /**
@@ -141,6 +145,10 @@ final class Work implements Monitor.Source {
       volunteer.quit();
       instance.log.println(
           "fleetwarm: this instance seeds no more, since its build is revoked. Restart it once that is lifted.");
+    } else if (seeds) {
+      transport.reportRun(Run.State.FAILED, "its build was purged while it ran");
+      instance.log.println(
+          "fleetwarm: this instance seeds no more, since its build was purged. Restart it to seed anew.");
     }
     while (!instance.exiting && transport.isRevoked()) {
       transport.reportRevoked();

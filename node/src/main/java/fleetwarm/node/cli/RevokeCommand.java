@@ -1,20 +1,19 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.RetireException;
-import fleetwarm.protocol.Census;
-import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Roll;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -31,7 +30,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Take a build's shared code out of every running instance, and let none take it again.",
       "Instances go on serving, and compile for themselves. Those that are cut off from the cache drop the code when they are back. "
-          + "The exit status is 0 once the revocation is saved and all instances in touch have dropped the code. Run it again to count them again."
+          + "The exit status is 0 once the revocation is saved, every member has counted its instances, and all of those have dropped the code. Run it again to count them again."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -40,6 +39,9 @@ import picocli.CommandLine.Spec;
     })
 final class RevokeCommand implements Callable<Integer> {
   private static final int POLL_MS = 100;
+
+  /** However short the timeout, it waits so long to learn whether those who hung up come back. */
+  private static final long RETURNS_MS = 2L * Roll.RETURN_MS;
 
   @Mixin CacheOptions cache = new CacheOptions();
 
@@ -78,14 +80,26 @@ final class RevokeCommand implements Callable<Integer> {
       List<Build> builds = buildsIn(survey);
       if (lift) {
         builds.forEach(build -> Survey.checkMeansAll(wanted, build, "lift"));
+        if (purge) {
+          checkRevoked(builds);
+        }
         for (Build build : builds) {
           out.println(lift(admin, survey, build));
         }
       } else {
         revoke(admin, survey, builds, out);
       }
+      checkNoneLeftOut(survey, builds.get(0));
     }
     return 0;
+  }
+
+  private void checkNoneLeftOut(Survey survey, Build build) throws IOException {
+    if (build.notes().names().contains(wanted)
+        && survey.statuses().stream().anyMatch(node -> node.lacksKinOf(build.fingerprint()))) {
+      throw new IOException(
+          "the service has more builds than a status lists, and others may have this name; retire some");
+    }
   }
 
   /** One release is a build for each collector and kind of heap that it runs with. */
@@ -103,24 +117,48 @@ final class RevokeCommand implements Callable<Integer> {
 
   private void revoke(CacheAdmin admin, Survey survey, List<Build> builds, PrintWriter out)
       throws IOException, InterruptedException {
-    long before = instances(count(admin, survey, builds));
+    long startNs = System.nanoTime();
+    Muster muster = new Muster();
+    count(admin, survey.answering(), builds, muster, startNs);
     for (Build build : builds) {
       admin.revoke(build);
       out.println("revoked " + Survey.title(build));
     }
-    for (CacheAdmin.NodeAnswer node : survey.answers()) {
-      if (node.status() == null) {
-        out.println(node.address() + " has not answered, so its followers count only if they move");
+    out.flush();
+
+    long savedNs = System.nanoTime();
+    List<Address> all = survey.answers().stream().map(CacheAdmin.NodeAnswer::address).toList();
+    do {
+      Thread.sleep(POLL_MS);
+      count(admin, all, builds, muster, startNs);
+    } while (!muster.doubts().isEmpty()
+        && msSince(savedNs)
+            < Math.max(timeout.toMillis(), muster.expectsReturns() ? RETURNS_MS : 0));
+    out.printf(
+        "%d of %d instances in touch with the cache have dropped its shared code%n",
+        muster.dropped(), muster.instances());
+    out.flush();
+    if (!muster.doubts().isEmpty()) {
+      throw new IOException(
+          "the revocation is saved, but " + String.join("; and ", muster.doubts()));
+    }
+  }
+
+  /** Before any is purged, since what is left of a name would still be served. */
+  private static void checkRevoked(List<Build> builds) throws IOException {
+    for (Build build : builds) {
+      if (!build.notes().revoked()) {
+        throw new IOException(
+            Survey.title(build)
+                + " is not revoked, so nothing is purged; run 'fleetwarm revoke' first");
       }
     }
-    out.flush();
-    report(awaitDrops(admin, survey, builds, before), before, out);
   }
 
   private String lift(CacheAdmin admin, Survey survey, Build build)
       throws IOException, InterruptedException {
     String title = Survey.title(build);
-    if (!purge || !build.notes().revoked()) {
+    if (!purge) {
       admin.lift(build, survey.cluster());
       return build.notes().revoked()
           ? "lifted the revocation of " + title
@@ -135,57 +173,19 @@ final class RevokeCommand implements Callable<Integer> {
     }
   }
 
-  /** An instance that is moving to another node is in no census for a moment. */
-  private Map<String, Long> awaitDrops(
-      CacheAdmin admin, Survey survey, List<Build> builds, long before)
+  private static void count(
+      CacheAdmin admin, List<Address> nodes, List<Build> builds, Muster muster, long startNs)
       throws InterruptedException {
-    for (long startNs = System.nanoTime(); ; Thread.sleep(POLL_MS)) {
-      Map<String, Long> byState = count(admin, survey, builds);
-      if (dropped(byState) >= Math.max(before, instances(byState))
-          || Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {
-        return byState;
-      }
+    muster.beginRound();
+    for (Build build : builds) {
+      long askedAtMs = msSince(startNs);
+      List<String> problems = new ArrayList<>();
+      muster.take(
+          build, admin.rolls(nodes, build.fingerprint(), problems::add), problems, askedAtMs);
     }
   }
 
-  private static void report(Map<String, Long> byState, long before, PrintWriter out)
-      throws IOException {
-    long instances = instances(byState);
-    out.printf(
-        "%d of %d instances in touch with the cache have dropped its shared code%n",
-        dropped(byState), instances);
-    if (before > instances) {
-      out.printf("%d more have ended or lost touch meanwhile%n", before - instances);
-    }
-    out.flush();
-    if (dropped(byState) < instances) {
-      throw new IOException(
-          byState.entrySet().stream()
-              .filter(state -> !state.getKey().equals(Census.REVOKED))
-              .map(state -> state.getValue() + " '" + state.getKey() + "'")
-              .collect(
-                  Collectors.joining(
-                      ", ",
-                      "the revocation is saved, but these instances have not confirmed it: ",
-                      "; restart those that hang or are of an earlier release")));
-    }
-  }
-
-  private static long dropped(Map<String, Long> byState) {
-    return byState.getOrDefault(Census.REVOKED, 0L);
-  }
-
-  private static long instances(Map<String, Long> byState) {
-    return byState.values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  /** The builds' instances, by their state. */
-  private static Map<String, Long> count(CacheAdmin admin, Survey survey, List<Build> builds)
-      throws InterruptedException {
-    List<Hash> fingerprints = builds.stream().map(Build::fingerprint).toList();
-    return Fleet.of(admin.census(survey.answering())).stream()
-        .filter(fleet -> fingerprints.contains(fleet.fingerprint()))
-        .flatMap(fleet -> fleet.byState().entrySet().stream())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+  private static long msSince(long ns) {
+    return Duration.ofNanos(System.nanoTime() - ns).toMillis();
   }
 }

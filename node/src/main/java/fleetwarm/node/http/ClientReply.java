@@ -51,6 +51,11 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public long caller() {
+    return incoming.caller();
+  }
+
+  @Override
   public boolean isAbandoned() {
     return responder.isAbandoned();
   }

@@ -76,7 +76,9 @@ final class Retirements {
   /** Takes the step, and returns the token of this node's stake. */
   long take(Retire retire) {
     long attempt = retire.attempt();
-    Stake hold = new Stake(new BuildId(retire.fingerprint(), retire.epoch()), attempt, false);
+    Stake hold =
+        new Stake(
+            new BuildId(retire.fingerprint(), retire.epoch()), attempt, false, retire.isPurge());
     Stake stake = stakes.of(attempt);
     if (retire.cluster() == self.members().roster().idIn(self.identity().cluster())) {
       if (retire.step() == Step.HOLD && stake == null && !ended.contains(attempt)) {
@@ -118,7 +120,7 @@ final class Retirements {
     rounds.peers().stream().flatMap(Retirements::lastWords).forEach(this::hear);
     for (Stake stake : stakes.all()) {
       if (stake.isVote() && haveAllVoted(stake)) {
-        store.raiseEpoch(new BuildId(stake.build().fingerprint(), stake.build().epoch() + 1));
+        store.raiseEpoch(stake.next());
       }
       if (!store.isCurrent(stake.build()) || hasFailed(stake)) {
         end(stake);

@@ -3,6 +3,7 @@ package fleetwarm.node.replica;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.protocol.Epochs;
 
 /**
  * A node's part in an attempt to retire a build. While it has one, it acknowledges no publish of
@@ -10,21 +11,32 @@ import fleetwarm.node.store.BuildId;
  *
  * @param isVote whether it is a vote, and not just a hold that may become one
  */
-public record Stake(BuildId build, long attempt, boolean isVote) {
+public record Stake(BuildId build, long attempt, boolean isVote, boolean isPurge) {
+  private static final int VOTE = 1;
+  private static final int PURGE = 2;
+
   Stake asVote() {
-    return new Stake(build, attempt, true);
+    return new Stake(build, attempt, true, isPurge);
   }
 
   Stake asHold() {
-    return new Stake(build, attempt, false);
+    return new Stake(build, attempt, false, isPurge);
+  }
+
+  /** What the build becomes once all have voted. */
+  BuildId next() {
+    return new BuildId(build.fingerprint(), Epochs.after(build.epoch(), isPurge));
   }
 
   static Stake read(ByteReader in) {
-    return new Stake(BuildId.read(in), in.unsigned(), in.u8() != 0);
+    BuildId build = BuildId.read(in);
+    long attempt = in.unsigned();
+    int flags = in.u8();
+    return new Stake(build, attempt, (flags & VOTE) != 0, (flags & PURGE) != 0);
   }
 
   void write(ByteWriter out) {
     build.write(out);
-    out.unsigned(attempt).u8(isVote ? 1 : 0);
+    out.unsigned(attempt).u8((isVote ? VOTE : 0) | (isPurge ? PURGE : 0));
   }
 }

@@ -17,6 +17,9 @@ public interface Reply {
   /** Whether the client has a key that cannot publish. */
   boolean isReader();
 
+  /** A random number that is the same in all requests of a client, to whichever node. */
+  long caller();
+
   /** Whether the client has hung up. The reply must be ended all the same. */
   boolean isAbandoned();
 

@@ -4,6 +4,7 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
@@ -85,7 +86,7 @@ final class Revocations {
       boolean isCurrent =
           !(answer instanceof Answer.Refused refused) || refused.reason() == Answer.Reason.FULL;
       if (!(isCurrent && endIfRevoked()) && !isEnded.getAndSet(true)) {
-        reply.answer(answer);
+        reply.answer(answer instanceof Answer.Segments head ? head.after(purges()) : answer);
       }
     }
 
@@ -99,13 +100,12 @@ final class Revocations {
     public void sendOf(BuildId build, Answer.Segments head, Stretch stretch) {
       State state = stateOf(build);
       if (state == State.ALLOWED && !isEnded.getAndSet(true)) {
-        reply.send(head, stretch);
+        reply.send(head.after(Epochs.purgesBefore(build.epoch())), stretch);
         return;
       }
       stretch.release().run();
       if (!isEnded.getAndSet(true)) {
-        reply.answer(
-            state == State.REVOKED ? Answer.Segments.revoked(follow.cursor()) : JUST_RETIRED);
+        reply.answer(state == State.REVOKED ? revoked() : JUST_RETIRED);
       }
     }
 
@@ -117,10 +117,18 @@ final class Revocations {
       }
     }
 
+    private Answer revoked() {
+      return Answer.Segments.revoked(follow.cursor()).after(purges());
+    }
+
+    private long purges() {
+      return Epochs.purgesBefore(shelf.build(follow.fingerprint()).id().epoch());
+    }
+
     private boolean endIfRevoked() {
       boolean isRevoked = has(follow.fingerprint());
       if (isRevoked && !isEnded.getAndSet(true)) {
-        reply.answer(Answer.Segments.revoked(follow.cursor()));
+        reply.answer(revoked());
       }
       return isRevoked;
     }
@@ -138,6 +146,11 @@ final class Revocations {
     @Override
     public boolean isReader() {
       return reply.isReader();
+    }
+
+    @Override
+    public long caller() {
+      return reply.caller();
     }
 
     @Override

@@ -5,6 +5,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.BallotBox;
 import fleetwarm.node.replica.Bookmark;
+import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
@@ -50,6 +51,7 @@ public final class Service {
   private final Revocations revocations;
   private final Elections elections;
   private final Forebears forebears;
+  private final Sightings sightings;
   private final Readings readings;
   private final Readings hints;
   private final Readings scrapes;
@@ -67,6 +69,7 @@ public final class Service {
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
     stamps = new Stamps(wallClock);
+    sightings = new Sightings(shop.nowMs());
     notes = new NoteReader(shop.shelf());
     revocations = new Revocations(shop.shelf());
     readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
@@ -89,6 +92,7 @@ public final class Service {
     if (++beats % BEATS_PER_SECOND == 0) {
       noteFollowers();
       usage.save();
+      sightings.forgetThoseGone(shop.nowMs());
       channels.tallies.tend();
       channels.freeDisk();
       logFullness();
@@ -124,13 +128,15 @@ public final class Service {
                 .filter(group -> reply.scope().admits(group.fingerprint()))
                 .toList();
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
+      } else if (request instanceof Request.TakeRoll asked) {
+        takeRoll(asked.fingerprint(), reply);
       } else if (request instanceof Request.Retire retire) {
         noteFollowers();
-        shop.replica().withReplica(replica -> replica.retire(retire, this::status, reply::answer));
+        shop.replica().withReplica(replica -> retire(retire, replica, reply));
       } else if (request instanceof Request.Members members) {
         members(members, reply);
       } else {
-        noteUse(request);
+        noteUse(request, reply);
         if (now.serves()) {
           dispatch(request, reply);
         } else {
@@ -139,6 +145,30 @@ public final class Service {
       }
     } catch (MalformedException e) {
       reply.answer(invalid(e));
+    }
+  }
+
+  private void takeRoll(Hash build, Reply reply) {
+    shop.replica()
+        .withReplica(
+            replica -> {
+              Member member = replica.member();
+              readings.answer(
+                  reply, () -> sightings.roll(member, build, revocations.has(build), shop.nowMs()));
+            });
+  }
+
+  /** Every member must vote, and by then its shelf has each note that it has acknowledged. */
+  private void retire(Request.Retire retire, Replica replica, Reply reply) {
+    boolean advances =
+        retire.step() == Request.Retire.Step.HOLD || retire.step() == Request.Retire.Step.VOTE;
+    if (advances && !retire.isPurge() && revocations.has(retire.fingerprint())) {
+      reply.answer(
+          new Refused(
+              Reason.INVALID,
+              "the build is revoked; only 'revoke --lift --purge' of the nodes' release retires it"));
+    } else {
+      replica.retire(retire, this::status, reply::answer);
     }
   }
 
@@ -161,11 +191,12 @@ public final class Service {
   }
 
   /** A request that is refused shows as well as any that its build is in use. */
-  private void noteUse(Request request) {
+  private void noteUse(Request request, Reply reply) {
     if (request instanceof Request.Publish publish && hasCode(publish)) {
       usage.touch(publish.fingerprint(), cohortOf(publish));
     } else if (request instanceof Request.Follow follow && !Onlooker.isMarked(follow.cohort())) {
       usage.touch(follow.fingerprint(), follow.cohort());
+      sightings.note(follow, reply, shop.nowMs());
     } else if (request instanceof Request.FetchRoutine fetch
         && !Onlooker.isMarked(fetch.cohort())) {
       usage.touch(fetch.fingerprint(), fetch.cohort());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.node.disk.RocksDisk;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
@@ -64,7 +65,10 @@ class RevocationsTest {
                 (proxy, method, arguments) -> called.add(method.getName()));
     new Revocations(store.shelf())
         .guard(new Request.Follow(BUILD.fingerprint(), "", Cursor.START, 0), reply)
-        .sendOf(BUILD, null, new Stretch(List.of(), null, 0, 0, () -> {}));
+        .sendOf(
+            BUILD,
+            new Answer.Segments(new byte[0], 1, 1, List.of()),
+            new Stretch(List.of(), null, 0, 0, () -> {}));
     return called;
   }
 }

@@ -51,6 +51,11 @@ final class SimReply implements Reply {
     open.incrementAndGet();
   }
 
+  @Override
+  public long caller() {
+    return 0;
+  }
+
   /** No simulated client takes a census. */
   @Override
   public <T> void listIn(Map<Object, T> open, T value) {}

@@ -1,0 +1,26 @@
+# Accounting for revoked code
+
+**Problem.** Model testers found many ways in which [`revoke`](revoking.md) passed while the code ran on, or purged code came back. Most had one of two causes. The count took silence for absence, and a purge erased the only sign of the revocation.
+
+## A count that outlasts a purge
+
+| Option | Verdict |
+| --- | --- |
+| Take every new epoch for a purge | A plain `retire` would then make a running fleet cold. |
+| The tool saves a note in the new epoch | It may die between the two steps, and the next retire drops the note. |
+| Each node sees from its own notes whether a retire is a purge | Nodes that disagree would begin different epochs. |
+| The vote says that it is a purge, and raises the epoch to the next million | Chosen. Epochs are already stored, pulled and recovered, and earlier releases read any. |
+
+The first sketch cleared the outbox at a revocation. That would fail a seeder whose build is revoked and lifted, so only a purge clears it.
+
+## A count of instances
+
+Sums of censuses cannot tell one instance that moves from one that ends while another starts. A new field in each poll would miss the old instances, which matter most. But every client draws the start of its nonces once, so that is its id.
+
+No instance says goodbye when it is killed. One that hung up before the command began has ended, if it asks no node within 3 s, which is about twice a client's longest pause. One that was there after the command began must confirm, or the command fails. So an instance that ends in that moment costs a second run.
+
+## What it does not do
+
+- Nobody can count an instance that has no connection to any node and does not ask, as when it is cut off or out of heap. It drops the code when it is back.
+- Instances of 5a990681 cannot read the count, and their outboxes still follow a purge.
+- The simulation has no revocations.
