@@ -19,8 +19,13 @@ Sums of censuses cannot tell one instance that moves from one that ends while an
 
 No instance says goodbye when it is killed. One that hung up before the command began has ended, if it asks no node within 3 s, which is about twice a client's longest pause. One that was there after the command began must confirm, or the command fails. So an instance that ends in that moment costs a second run.
 
+## A revocation during an open retire
+
+The missing member may have counted the votes, so the others cannot call the retire off. Turning it into a purge would be unsafe: a revocation that reached only one node would later end an epoch in which the others had saved entries. So each voter copies the revocation into the next epoch, in the commit that begins it.
+
 ## What it does not do
 
 - Nobody can count an instance that has no connection to any node and does not ask, as when it is cut off or out of heap. It drops the code when it is back.
 - Instances of 5a990681 cannot read the count, and their outboxes still follow a purge.
-- The simulation has no revocations.
+- A member that counted the votes alone says that the build is not revoked, until a voter has learned of the new epoch. It has none of the old code.
+- A start that no `--fetch` precedes uses a revoked AOT cache. It would have to wait for a node before the JVM exists.

@@ -52,7 +52,10 @@ def inherited(title, revokes, is_cut):
         t.shape([2, FAR], [0, 1, NEAR], cut=True)
         time.sleep(5)
         assert "cut off" in t.get(2, "/ready")[1], "the node does not say that it is cut off"
-    assert not revokes or t.admin("revoke", "depot-1").returncode == 0, "revoke failed"
+    if revokes:
+        done = t.admin("revoke", "depot-1")
+        lacks_only_a_count = is_cut and "the revocation is saved, but not every member" in done.stdout + done.stderr
+        assert done.returncode == 0 or lacks_only_a_count, "revoke failed"
     count = seed(t, 2, FAR)
     print(f"== {title}\nexpected: profiles_inherited {'0' if revokes else 'over 0'}\ngot:      {count}", flush=True)
     t.close()

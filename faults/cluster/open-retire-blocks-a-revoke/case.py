@@ -60,16 +60,21 @@ def revokes(version, during_a_retire):
     states = [rig.get(node, "/ready")[1].strip() for node in (0, 1)]
     if states != ["ready", "ready"]:
         broken(f"the others are {states}")
-    pinned = rig.run("pin", name)[0]
     status, said = rig.run("revoke", name)
     dropped = until(lambda: "revoked" in rig.log(name), 3)
-    print("expected: the other two are ready, so pin and revoke exit with 0, and the instance drops the code")
-    print(f"got:      pin {pinned}, revoke {status}, dropped: {dropped}; {said.splitlines()[-1]}", flush=True)
+    print("expected: the other two are ready, so the revocation is saved, and the instance drops the code")
+    print(f"got:      revoke {status}, dropped: {dropped}; {said.splitlines()[-1]}", flush=True)
     instance.kill()
     rig.start(2)
     if not rig.ready():
         broken("the node did not come back")
-    return status == 0 and dropped
+    # Without the dead node's count, revoke cannot exit with 0.
+    is_saved = "1 of 1 instances" in said and "the revocation is saved, but not every member" in said
+    time.sleep(3)
+    rig.spawn(f"late-{version}", "java", "--", *rig.build(version), "300000", "slow")
+    stays = until(lambda: "code is revoked" in rig.log(f"late-{version}"), 30)
+    print(f"          still revoked once the node is back: {stays}", flush=True)
+    return is_saved and dropped and stays
 
 
 if not revokes(1, False):

@@ -102,6 +102,7 @@ public final class CacheClient implements AutoCloseable {
   private final CountDownLatch configured = new CountDownLatch(1);
   private volatile @Nullable Session session;
   private volatile boolean saveFailed;
+  private volatile boolean watchesEpoch;
   private volatile boolean lacksThreads;
   private @Nullable Runnable unstartedFollower;
   private long threadRetryNs;
@@ -326,7 +327,8 @@ public final class CacheClient implements AutoCloseable {
    * first call on, the client asks the nodes every few seconds.
    */
   public boolean startOverIfRetired() {
-    return desk.announcer.startOverIfRetired();
+    watchesEpoch = true;
+    return desk.audit.startOverIfRetired();
   }
 
   /** Has {@code status} count this instance as warm. Until it says, its seeded share decides. */
@@ -359,7 +361,8 @@ public final class CacheClient implements AutoCloseable {
 
   /**
    * For a seeder: sends what is held, and waits until the cache has answered and has saved it all,
-   * with what is {@link #relyOn relied on}. Once a publish was refused or abandoned, it fails.
+   * with what is {@link #relyOn relied on}. Once a publish was refused, abandoned or retired, it
+   * fails.
    *
    * @return the empty string, or else what went wrong in words for the user
    */
@@ -379,6 +382,7 @@ public final class CacheClient implements AutoCloseable {
     String lacking = awaitSaved(deadlineNs);
     // Read last: a publish leaves the queue when it is lost, too.
     String losses = desk.outbox.losses();
+    losses = losses.isEmpty() ? desk.audit.losses() : losses;
     lacking = lacking.isEmpty() || losses.isEmpty() ? lacking + losses : losses + "; " + lacking;
     saveFailed = !lacking.isEmpty();
     String problem = counters().problem();
@@ -389,17 +393,27 @@ public final class CacheClient implements AutoCloseable {
     desk.borrowed.countSaver(1);
     try {
       desk.outbox.wake();
-      String lacking = lacking(true);
+      String lacking = unconfirmed();
       while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0 && !desk.outbox.isShut()) {
         Thread.sleep(SAVE_CHECK_MS);
         retryThreads();
         desk.outbox.release();
-        lacking = lacking(true);
+        lacking = unconfirmed();
       }
       return lacking;
     } finally {
       desk.borrowed.countSaver(-1);
     }
+  }
+
+  private String unconfirmed() {
+    String lacking = lacking(true);
+    // One that watches the epoch has asked for as long as the cache could answer.
+    if (!lacking.isEmpty() || (watchesEpoch && desk.meters.away) || desk.audit.hasPassed()) {
+      return lacking;
+    }
+    desk.outbox.wake();
+    return "no majority has confirmed that it still has the code";
   }
 
   /**

@@ -25,6 +25,7 @@ final class Desk {
   final Announcer announcer;
   final Inbox inbox;
   final Purges purges;
+  final Audit audit;
 
   Desk(Receiver receiver, long budgetBytes) {
     this(receiver, budgetBytes, new Meters());
@@ -46,6 +47,7 @@ final class Desk {
     reports = new Reports();
     purges = new Purges(outbox, borrowed);
     announcer = new Announcer();
+    audit = new Audit(announcer);
     inbox = new Inbox(receiver, publisherId, meters, announcer);
   }
 

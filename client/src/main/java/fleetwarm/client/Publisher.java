@@ -37,7 +37,7 @@ final class Publisher extends Thread {
   private final Borrowed borrowed;
   private final Purges purges;
   private final Courier courier;
-  private Witnesses witnesses = new Witnesses();
+  private final Audit audit;
   private final Backoff backoff = new Backoff();
   private final Backoff loansBackoff = new Backoff();
   private @Nullable Guarantor guarantor;
@@ -58,6 +58,7 @@ final class Publisher extends Thread {
     announcer = desk.announcer;
     borrowed = desk.borrowed;
     purges = desk.purges;
+    audit = desk.audit;
     if (config.run().turn() != 0) {
       purges.noteSeeder();
     }
@@ -117,7 +118,8 @@ final class Publisher extends Thread {
   private void step() throws InterruptedException {
     int batchMs = Math.max(outbox.waitMs(), Clock.msUntil(retryNs));
     int loansMs = Math.max(borrowed.waitMs(announcer.owesFinalNote()), Clock.msUntil(loansRetryNs));
-    int waitMs = Math.min(batchMs, Math.min(announcer.waitMs(), reports.waitMs()));
+    int waitMs =
+        Math.min(Math.min(batchMs, audit.waitMs()), Math.min(announcer.waitMs(), reports.waitMs()));
     if (waitMs > 0 && loansMs > 0) {
       outbox.await(Math.min(Math.min(waitMs, loansMs), IDLE_CHECK_MS));
       courier.abortOverdue();
@@ -132,6 +134,10 @@ final class Publisher extends Thread {
     if (announcer.waitMs() == 0) {
       sendNotes();
     }
+    if (audit.waitMs() == 0) {
+      audit.check(courier);
+      learnEpoch();
+    }
     if (reports.waitMs() == 0) {
       sendReport();
     }
@@ -142,7 +148,13 @@ final class Publisher extends Thread {
     loansRetryNs = Clock.after(loansBackoff.nextMs());
     Guarantor known = guarantor;
     guarantor = known = known != null ? known : new Guarantor(config, network, borrowed, courier);
-    boolean settled = known.settleBatch(newParcel());
+    Parcel parcel = newParcel();
+    long before = borrowed.settled();
+    boolean settled = known.settleBatch(parcel);
+    if (borrowed.settled() > before) {
+      learnEpoch();
+      audit.saved(parcel.entries);
+    }
     if (settled) {
       loansBackoff.reset();
       loansRetryNs = System.nanoTime();
@@ -181,7 +193,7 @@ final class Publisher extends Thread {
     if (outcome == Courier.Outcome.SAVED) {
       learnEpoch();
       announcer.savedCode();
-      witnesses.add(parcel.entries);
+      audit.saved(parcel.entries);
       for (Publication publication : batch) {
         borrowed.drop(publication.replaces);
         outbox.end(publication, Publication.State.SAVED, courier.epoch());
@@ -273,9 +285,7 @@ final class Publisher extends Thread {
 
   private void learnEpoch() {
     purges.learn(Epochs.purgesBefore(courier.epoch()));
-    if (announcer.learnEpoch(courier.epoch())) {
-      witnesses = new Witnesses();
-    }
+    audit.learnEpoch(courier.epoch());
   }
 
   private void sendNotes() throws InterruptedException {
@@ -314,7 +324,7 @@ final class Publisher extends Thread {
 
   /** Returns null unless a majority has all the code of this run. */
   private @Nullable Run finalNote(Run run) throws InterruptedException {
-    if (outbox.size() > 0 || borrowed.size() > 0 || !witnesses.areStillSaved(courier)) {
+    if (outbox.size() > 0 || borrowed.size() > 0 || !audit.check(courier)) {
       return null;
     } else if (!outbox.losses().isEmpty()) {
       return announcer.lostCode();

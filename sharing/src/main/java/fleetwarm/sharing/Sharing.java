@@ -463,5 +463,10 @@ public final class Sharing<W> {
     public Parcel publish(Draft draft, long notBeforeNs) {
       throw new IllegalStateException("there is no cache to publish to");
     }
+
+    @Override
+    public String save(long timeoutMs) {
+      return "it runs without a cache";
+    }
   }
 }

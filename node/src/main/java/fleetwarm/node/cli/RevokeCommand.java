@@ -124,6 +124,7 @@ final class RevokeCommand implements Callable<Integer> {
       admin.revoke(build);
       out.println("revoked " + Survey.title(build));
     }
+    tellOfAttachments(survey, builds, out);
     out.flush();
 
     long savedNs = System.nanoTime();
@@ -141,6 +142,18 @@ final class RevokeCommand implements Callable<Integer> {
     if (!muster.doubts().isEmpty()) {
       throw new IOException(
           "the revocation is saved, but " + String.join("; and ", muster.doubts()));
+    }
+  }
+
+  /** One may serve other builds too, so it is revoked only by its own fingerprint. */
+  private static void tellOfAttachments(Survey survey, List<Build> revoked, PrintWriter out) {
+    for (Build other : survey.builds()) {
+      if (!other.notes().revoked()
+          && revoked.stream()
+              .map(Build::fingerprint)
+              .anyMatch(other.notes().attachedTo()::contains)) {
+        out.println("its AOT cache stays in use, unless you also revoke " + other.fingerprint());
+      }
     }
   }
 

@@ -41,6 +41,7 @@ public final class Replica {
   private final Pulse pulse;
   private final Intake intake;
   private final Retirements retirements;
+  private final LateRevocations lateRevocations;
   private final BallotBox ballots;
   private Roster roster;
   private volatile Sender sender;
@@ -60,6 +61,8 @@ public final class Replica {
     barriers = new Barriers(self, rounds, host);
     pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
+    lateRevocations = new LateRevocations(self.stakes(), store);
+    store.keepAcrossEpochs(lateRevocations::outlasting);
     retirements = new Retirements(self, store, rounds, host);
     ballots = new BallotBox(store);
     roster = self.members().roster();
@@ -177,7 +180,7 @@ public final class Replica {
     } else if (publish.entries().stream().anyMatch(this::isForeignUnpin)) {
       reply.accept(
           new Refused(Reason.INVALID, "this unpin is of another cluster, or an earlier release"));
-    } else if (retirements.holds(publish.fingerprint())) {
+    } else if (retirements.holds(publish.fingerprint()) && !lateRevocations.admit(publish)) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
       store.recheck(); // It may have all the entries already.

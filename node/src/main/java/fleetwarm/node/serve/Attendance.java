@@ -1,7 +1,10 @@
 package fleetwarm.node.serve;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.function.BinaryOperator.maxBy;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
@@ -27,7 +30,7 @@ final class Attendance {
 
   record Feed(Hash fingerprint, String cohort) {}
 
-  private record Sighting(Follower follower, String cohort, long atMs) {}
+  private record Sighting(Follower follower, long caller, String cohort, long atMs) {}
 
   private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
 
@@ -36,11 +39,17 @@ final class Attendance {
         reply.isReader() && follow.state().equals(Census.SEEDING) ? READING_SEEDER : follow.state();
     reply.listIn(
         byConnection,
-        new Sighting(new Follower(follow.fingerprint(), state), follow.cohort(), nowMs));
+        new Sighting(
+            new Follower(follow.fingerprint(), state), reply.caller(), follow.cohort(), nowMs));
   }
 
+  /** A proxy may send one follower's polls over many connections. */
   private Stream<Sighting> present(long nowMs) {
-    return byConnection.values().stream().filter(sighting -> nowMs - sighting.atMs() < SILENT_MS);
+    return byConnection.values().stream()
+        .filter(sighting -> nowMs - sighting.atMs() < SILENT_MS)
+        .collect(toMap(Sighting::caller, each -> each, maxBy(comparingLong(Sighting::atMs))))
+        .values()
+        .stream();
   }
 
   /** Those that are being followed. */

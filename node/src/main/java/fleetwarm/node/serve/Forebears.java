@@ -1,8 +1,10 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.View;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Found;
 import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.BuildNotes;
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds the profiles that a seeder starts from: the latest of its service, and of its cohort if
- * that has any. They are a hint, so it waits for no peer. Any thread may call it.
+ * that has any. Any thread may call it.
  */
 final class Forebears {
   private record Candidate(Hash build, Listing profiles) {}
@@ -30,6 +32,17 @@ final class Forebears {
   Forebears(Shelf shelf, NoteReader reader) {
     this.shelf = shelf;
     this.reader = reader;
+  }
+
+  /** A node that is behind may have missed that a build is revoked. */
+  Answer answer(Inherit heir, View view) {
+    if (!view.isComplete()) {
+      return View.UNSURE;
+    }
+    Found found = find(heir);
+    return found.entries().stream().anyMatch(entry -> view.lags(entry.label().fingerprint()))
+        ? new Answer.Refused(Answer.Reason.BUSY, "the node is still copying the earlier build")
+        : found;
   }
 
   Found find(Inherit heir) {

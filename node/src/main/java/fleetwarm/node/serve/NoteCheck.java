@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Latches;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Chunk;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Latches;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.BuildNotes;

@@ -2,6 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Latches;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Epochs;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
  * Keeps a revoked build's code from its followers, and tells them why. A revocation is a note, so
@@ -68,6 +70,19 @@ final class Revocations {
   /** A tool may still look at the code. */
   Reply guard(Follow follow, Reply reply) {
     return Onlooker.isMarked(follow.cohort()) ? reply : new Guarded(follow, reply);
+  }
+
+  /** Refuses a fetch of a revoked build. */
+  Supplier<Answer> guard(Hash fingerprint, Supplier<Answer> fetch) {
+    return () -> {
+      BuildId build = shelf.build(fingerprint).id();
+      Answer found = fetch.get();
+      return switch (stateOf(build)) {
+        case ALLOWED -> found;
+        case REVOKED -> new Answer.Refused(Answer.Reason.INVALID, "the build is revoked");
+        case RETIRED -> JUST_RETIRED;
+      };
+    };
   }
 
   private final class Guarded implements Reply {

@@ -7,6 +7,7 @@ import fleetwarm.node.replica.BallotBox;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
+import fleetwarm.node.replica.View;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -224,16 +225,27 @@ public final class Service {
     } else if (request instanceof Request.FetchName fetch) {
       fetch(
           fetch.fingerprint(),
-          () -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()),
+          revocations.guard(
+              fetch.fingerprint(),
+              () -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name())),
           reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
-      fetch(fetch.fingerprint(), () -> byRoutine(fetch), reply);
+      Supplier<Answer> read = () -> byRoutine(fetch);
+      boolean onlyLooks = Onlooker.isMarked(fetch.cohort());
+      fetch(
+          fetch.fingerprint(),
+          onlyLooks ? read : revocations.guard(fetch.fingerprint(), read),
+          reply);
     } else if (request instanceof Request.Report report) {
       report(report, reply);
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
     } else if (request instanceof Request.Inherit heir) {
-      hints.answer(reply, () -> forebears.find(heir));
+      shop.replica()
+          .completeView(
+              heir.fingerprint(),
+              view -> hints.answer(reply, () -> forebears.answer(heir, view)),
+              reply::answer);
     } else if (request instanceof Request.Bid bid) {
       elections.hear(bid, reply);
     }
@@ -291,7 +303,7 @@ public final class Service {
         shop.shelf(), channel.build, fetch.routine(), channel.reports.ranking(), fetch.limit());
   }
 
-  private void fetch(Hash build, Supplier<Answer.Found> read, Reply reply) {
+  private void fetch(Hash build, Supplier<Answer> read, Reply reply) {
     Consumer<Answer> finish =
         answer -> {
           fetches.decrementAndGet();
@@ -305,8 +317,12 @@ public final class Service {
         .completeView(
             build,
             view ->
-                readings.run(reply::isAbandoned, () -> view.vouchFor(read.get()), finish, finish),
+                readings.run(reply::isAbandoned, () -> vouched(read.get(), view), finish, finish),
             finish::accept);
+  }
+
+  private static Answer vouched(Answer answer, View view) {
+    return answer instanceof Answer.Found found ? view.vouchFor(found) : answer;
   }
 
   private void report(Request.Report report, Reply reply) {

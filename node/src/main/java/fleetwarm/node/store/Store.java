@@ -5,6 +5,7 @@ import fleetwarm.node.disk.Disk;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class Store {
   private final Map<Hash, Holding> builds = new HashMap<>();
   private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final RecentItems recent = new RecentItems();
+  private Function<BuildId, List<Note>> outlasting = build -> List.of();
   private Commit open = new Commit();
   private @Nullable Commit syncing;
   private long lastSequence;
@@ -233,12 +236,18 @@ public final class Store {
     bytesByOwner.merge(Scope.ownerOf(build.fingerprint()), moreBytes, Long::sum);
   }
 
+  /** Names the notes of an ending epoch that go into the next, in the same commit. */
+  public void keepAcrossEpochs(Function<BuildId, List<Note>> notes) {
+    outlasting = notes;
+  }
+
   /** Drops all that the build has in a lower epoch. */
   public void raiseEpoch(BuildId next) {
     Holding old = build(next.fingerprint());
     if (next.epoch() <= old.id().epoch()) {
       return;
     }
+    List<Note> kept = next.epoch() == old.id().epoch() + 1 ? outlasting.apply(old.id()) : List.of();
     // No record may outlast its entries: a peer would ask for them for ever.
     shelf.sequences(old.id(), 0, Long.MAX_VALUE).forEach(this::deleteRecord);
     if (syncing != null) {
@@ -254,6 +263,10 @@ public final class Store {
     open.namesOf(next);
     builds.put(next.fingerprint(), Holding.empty(next));
     count(next, -old.bytes());
+    for (Note note : kept) {
+      putChunk(next, note.chunk());
+      putEntries(next, List.of(note.entry(next.fingerprint(), "")));
+    }
   }
 
   private void deleteRecord(long sequence) {

@@ -97,7 +97,11 @@ class PipelineTest {
       work(seeder, State.SAVING);
       assertThat(run("retire", "main").out()).contains(BUILD + " (main)");
 
-      work(seeder, State.SEEDED);
+      seeder.publish("r", 1, new byte[1], List.of());
+      seeder.reportRun(State.SEEDED, "a test");
+      assertThat(seeder.save(PATIENCE_MS))
+          .startsWith("the build was retired")
+          .doesNotContain("notes");
       assertNotSeeded("main", "its build was retired");
     }
   }

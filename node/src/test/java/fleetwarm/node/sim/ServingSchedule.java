@@ -37,6 +37,7 @@ final class ServingSchedule implements AutoCloseable {
   final World world;
   final Sealer sealer;
   final SimCanary canary;
+  final SimRevoker revoker;
   final Promises promises;
   boolean rough = true;
 
@@ -59,6 +60,7 @@ final class ServingSchedule implements AutoCloseable {
     }
     faults = new Faults(world, nodes, network, promises);
     canary = new SimCanary(world, size, this::services);
+    revoker = new SimRevoker(world, canary, size);
     Budgets budgets =
         new Budgets(
             200 + world.skewed(20_000),
@@ -101,6 +103,29 @@ final class ServingSchedule implements AutoCloseable {
         followers.stream().mapToLong(follower -> follower.segments).sum(),
         followers.stream().mapToLong(follower -> follower.completeAnswers).sum(),
         followers.stream().mapToLong(follower -> follower.heartbeats).sum());
+  }
+
+  /** The same faults, while an operator revokes, lifts and purges, and another tries to retire. */
+  void runWithRevocations() {
+    calm();
+    world.after(world.random.nextLong(3_000), revoker::revoke);
+    for (int i = 0; i < 5; i++) {
+      world.after(world.random.nextLong(15_000), canary::retire);
+    }
+    storm(15_000, world.random.nextLong(300, 8_000));
+    calm();
+    rough = false;
+    revoker.goesOn = false;
+    await("the build is revoked", () -> revoker.word.phase() == SimRevoker.Phase.ALLOWED);
+    await("a follower lacks routines", this::haveAllEverything);
+  }
+
+  /** Of the canary's build; 0 while a member is down. */
+  long lowestEpoch() {
+    List<SimService> up = services();
+    return up.size() < nodes.size()
+        ? 0
+        : up.stream().mapToLong(each -> each.epochOf(SimCanary.BUILD)).min().orElseThrow();
   }
 
   private void calm() {

@@ -1,6 +1,7 @@
 package fleetwarm.node.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Sealer;
@@ -39,6 +40,29 @@ class ServingSimulationTest {
     System.out.println("simulated serving in " + SCHEDULES + " schedules: " + totals);
     assertThat(totals.completeAnswers()).isGreaterThan(SCHEDULES);
     assertThat(totals.heartbeats()).isGreaterThan(SCHEDULES);
+  }
+
+  @Test
+  void schedules_withRevocations_keepRevokedCodeOutAndBringLiftedCodeBack() throws IOException {
+    long schedules = (SCHEDULES + 3) / 4; // Each is longer.
+    long lifts = 0;
+    long purges = 0;
+    long answers = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + schedules; seed++) {
+      Consumer<String> trace = SCHEDULES == 1 ? System.out::println : line -> {};
+      try (ServingSchedule schedule =
+          new ServingSchedule(seed, sealer, Files.createTempDirectory(folder, "node"), trace)) {
+        assertThatCode(schedule::runWithRevocations).as("seed %d", seed).doesNotThrowAnyException();
+        lifts += schedule.revoker.lifts;
+        purges += schedule.revoker.word.purges();
+        answers += schedule.revoker.checkedAnswers;
+      }
+    }
+
+    System.out.printf(
+        "simulated %d lifts and %d purges, with %d answers%n", lifts, purges, answers);
+    assertThat(Math.min(lifts, purges)).isGreaterThanOrEqualTo(schedules / 2);
+    assertThat(answers).isGreaterThan(schedules);
   }
 
   @Test

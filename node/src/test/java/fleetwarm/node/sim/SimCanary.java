@@ -9,6 +9,7 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.PartChunk;
@@ -27,6 +28,7 @@ import java.util.function.Supplier;
 /** Publishes and retires one build through the services, and knows what followers must get. */
 final class SimCanary {
   static final Hash BUILD = Hash.of(new byte[] {7});
+  static final long RETIRE_MS = 4_000;
   static final List<String> COHORTS = List.of("a", "a", "b", "c");
 
   /** An entry as it was published. Its code is its number. */
@@ -100,19 +102,23 @@ final class SimCanary {
   }
 
   SimRetirer retire() {
-    SimRetirer retirer = new SimRetirer(world, BUILD, this::sendToAll);
+    return retire(/* isPurge= */ false);
+  }
+
+  SimRetirer retire(boolean isPurge) {
+    SimRetirer retirer = new SimRetirer(world, BUILD, isPurge, this::sendToAll);
     retirer.onVote = () -> doomed.addAll(made);
     retirer.onOutcome =
         state -> {
           if (state == RetireAttempt.State.RETIRED) {
-            retiredTo = Math.max(retiredTo, retirer.attempt.epoch() + 1);
+            retiredTo = Math.max(retiredTo, Epochs.after(retirer.attempt.epoch(), isPurge));
             epoch = Math.max(epoch, retiredTo);
           }
         };
     if (isCalm) {
       retirer.repeatMs = 25;
     }
-    retirer.start(4_000);
+    retirer.start(RETIRE_MS);
     return retirer;
   }
 
@@ -121,7 +127,7 @@ final class SimCanary {
     return !doomed.contains(entry);
   }
 
-  private void sendToAll(Request request, Consumer<Answer> hear) {
+  void sendToAll(Request request, Consumer<Answer> hear) {
     for (SimService to : services.get()) {
       SimReply reply = new SimReply(0, (answer, none) -> hear.accept(answer));
       if (world.chance(0.9) || isCalm) {

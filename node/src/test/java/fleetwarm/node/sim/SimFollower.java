@@ -6,7 +6,9 @@ import static fleetwarm.node.sim.SimCanary.BUILD;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
@@ -33,7 +35,13 @@ final class SimFollower {
   private static final long WATCH_MS = 100;
 
   /** One request, and what had been promised when it was sent. */
-  private record Asked(SimService of, boolean isBoot, int saved, long retiredTo) {}
+  private record Asked(
+      SimService of,
+      boolean isBoot,
+      int saved,
+      long retiredTo,
+      SimRevoker.Word word,
+      long lowestEpoch) {}
 
   int segments;
   int completeAnswers;
@@ -51,6 +59,7 @@ final class SimFollower {
   private byte[] position = Cursor.START.position();
   private SimService node;
   private int emptyAnswers;
+  private boolean startsOver;
 
   SimFollower(ServingSchedule schedule, Sealer sealer) {
     this.schedule = schedule;
@@ -71,12 +80,19 @@ final class SimFollower {
       node = world.anyOf(up);
     }
     SimService to = node;
-    Asked asked = new Asked(to, position.length == 0, canary.saved.size(), canary.retiredTo);
+    Asked asked =
+        new Asked(
+            to,
+            position.length == 0,
+            canary.saved.size(),
+            canary.retiredTo,
+            schedule.revoker.word,
+            schedule.lowestEpoch());
     Request follow =
         new Request.Follow(
             BUILD,
             cohort,
-            new Cursor(reader.chain(), position),
+            new Cursor(startsOver ? 0 : reader.chain(), position),
             Heartbeat.waitMsAfter(emptyAnswers));
     SimReply[] reply = {null};
     reply[0] = new SimReply(key, (answer, stretch) -> receive(asked, reply[0], answer, stretch));
@@ -113,6 +129,10 @@ final class SimFollower {
 
   /** The download takes a while, in which the node may drop the edition. */
   private void receive(Asked asked, SimReply reply, Answer answer, Stretch stretch) {
+    if (answer instanceof Answer.Segments head && !head.isPartial()) {
+      schedule.revoker.checkAnswer(
+          asked.word(), head, asked.of().epochOf(BUILD), asked.lowestEpoch());
+    }
     world.after(
         world.skewed(roughly(0.2) ? 2_000 : 20),
         () -> {
@@ -147,7 +167,7 @@ final class SimFollower {
     for (int i = 0; i < head.nonces().size() && i != breaksAt; i++) {
       byte[] frame = new byte[body.getInt(body.position())];
       body.get(frame);
-      take(asked, open(head.nonces().get(i), frame));
+      take(asked, head, open(head.nonces().get(i), frame));
     }
     return breaksAt < 0;
   }
@@ -163,17 +183,30 @@ final class SimFollower {
     return opener.openSegment(nonce, frame);
   }
 
-  private void take(Asked asked, Segment segment) {
+  private void take(Asked asked, Answer.Segments head, Segment segment) {
     segments++;
+    startsOver = false;
     for (Received entry : reader.read(segment)) {
+      if (Note.isNote(entry.routine())) {
+        continue;
+      }
       SimCanary.Made made = canary.recognize(entry);
       check(made.epoch() >= asked.retiredTo(), () -> "a poll brings " + made);
+      check(Epochs.purgesBefore(made.epoch()) == head.purges(), () -> "a purge has left " + made);
       routines.add(made.routine());
       outcomes.add(new Request.Outcome(entry.variant(), world.chance(0.7)));
     }
   }
 
   private void accept(Asked asked, Answer.Segments head) {
+    if (head.isRevoked()) {
+      routines.clear();
+      position = Cursor.START.position();
+      startsOver = true;
+      emptyAnswers = 0;
+      world.after(300, this::poll);
+      return;
+    }
     position = head.position();
     emptyAnswers = head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
     check(

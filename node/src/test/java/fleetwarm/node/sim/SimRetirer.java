@@ -20,6 +20,7 @@ final class SimRetirer {
   Consumer<State> onOutcome = state -> {};
 
   long repeatMs = 150;
+  long seenEpoch;
 
   /** Of the steps that have ended. */
   long longestStepMs;
@@ -30,9 +31,23 @@ final class SimRetirer {
   private boolean hasEnded;
 
   SimRetirer(World world, Hash build, BiConsumer<Retire, Consumer<Answer>> sendToAll) {
+    this(world, build, false, sendToAll);
+  }
+
+  SimRetirer(
+      World world, Hash build, boolean isPurge, BiConsumer<Retire, Consumer<Answer>> sendToAll) {
     this.world = world;
     this.sendToAll = sendToAll;
-    attempt = new RetireAttempt(build, world.random.nextLong(), any -> "");
+    attempt =
+        new RetireAttempt(
+            build,
+            world.random.nextLong(),
+            isPurge,
+            seen -> {
+              seenEpoch = seen.epoch();
+              // It leaves it to the nodes to keep a plain retire from a revoked build.
+              return isPurge && !seen.notes().revoked() ? "is not revoked" : "";
+            });
   }
 
   void start(long patienceMs) {

@@ -9,6 +9,7 @@ import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Spool;
 import fleetwarm.node.serve.Storeroom;
 import fleetwarm.node.serve.Workshop;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Sealer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,6 +70,10 @@ final class SimService implements AutoCloseable {
   private void beat() {
     service.beat();
     node.after(Service.BEAT_MS, this::beat);
+  }
+
+  long epochOf(Hash build) {
+    return node.store.shelf().build(build).id().epoch();
   }
 
   boolean isAlive() {

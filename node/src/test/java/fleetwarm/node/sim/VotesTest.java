@@ -3,10 +3,13 @@ package fleetwarm.node.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.replica.Members;
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Latches;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Request.Retire.Step;
 import java.util.ArrayList;
@@ -86,6 +89,31 @@ class VotesTest {
     network.heal();
     world.runFor(SETTLE_MS);
     assertThat(nodes).extracting(VotesTest::epochOf).containsOnly(1L);
+  }
+
+  @Test
+  void revocation_afterACutOffNodeHasCountedTheVotes_isSavedAndOutlastsTheRetire() {
+    List<SimNode> others = nodes.subList(1, 5);
+    send(Step.VOTE, others);
+    faults.cutOff(nodes.subList(0, 1));
+    send(Step.VOTE, nodes.subList(0, 1));
+    Note note = BuildNotes.NONE.set(Note.Kind.REVOKED);
+    Request.Publish revoke =
+        new Request.Publish(BUILD, 0, List.of(note.entry(BUILD, "")), List.of(note.chunk()));
+    List<Answer> answers = new ArrayList<>();
+
+    others.forEach(node -> node.replica.publish(revoke, answers::add));
+    world.runFor(500);
+    others.forEach(SimNode::losePower);
+    others.forEach(SimNode::start);
+    network.heal();
+    world.runFor(SETTLE_MS);
+
+    assertThat(answers).hasSize(4).hasOnlyElementsOfType(Answer.Published.class);
+    assertThat(nodes)
+        .extracting(
+            node -> Latches.highest(node.store.shelf(), new BuildId(BUILD, 1), Note.Kind.REVOKED))
+        .containsOnly(note.number());
   }
 
   private void send(Step step, List<SimNode> to) {

@@ -1,0 +1,83 @@
+package fleetwarm.client;
+
+import fleetwarm.protocol.Entry;
+import java.util.List;
+
+/**
+ * Knows whether the code that was saved for this client is still in the cache. A retire drops it,
+ * and a cluster that was deployed anew never had it. Any thread may call it, but only the publisher
+ * passes it entries or a courier.
+ */
+final class Audit {
+  /** A caller may poll {@code save}, so its question and the answer last this long. */
+  private static final int FRESH_MS = 2_000;
+
+  private final Announcer announcer;
+  private final Backoff backoff = new Backoff();
+  private Witnesses witnesses = new Witnesses();
+  private boolean hasCode;
+  private boolean hasLostCode;
+  private long askedUntilNs = System.nanoTime();
+  private long dueNs;
+  private long freshUntilNs = System.nanoTime();
+
+  Audit(Announcer announcer) {
+    this.announcer = announcer;
+  }
+
+  synchronized void saved(List<Entry> entries) {
+    witnesses.add(entries);
+    hasCode |= !entries.isEmpty();
+  }
+
+  synchronized void learnEpoch(long epoch) {
+    if (announcer.learnEpoch(epoch)) {
+      witnesses = new Witnesses();
+      hasLostCode |= hasCode;
+      hasCode = false;
+    }
+  }
+
+  /** See {@link CacheClient#startOverIfRetired}. */
+  synchronized boolean startOverIfRetired() {
+    boolean startsOver = announcer.startOverIfRetired();
+    hasLostCode &= !startsOver;
+    return startsOver;
+  }
+
+  synchronized String losses() {
+    return hasLostCode ? "the build was retired after some of this code was saved" : "";
+  }
+
+  /** Whether a majority has just shown that it has the code. If not, the publisher will ask. */
+  synchronized boolean hasPassed() {
+    boolean hasPassed = !hasCode || Clock.msUntil(freshUntilNs) > 0;
+    dueNs = isAsked() ? dueNs : System.nanoTime();
+    askedUntilNs = Clock.after(hasPassed ? 0 : FRESH_MS);
+    freshUntilNs = System.nanoTime();
+    return hasPassed;
+  }
+
+  private boolean isAsked() {
+    return Clock.msUntil(askedUntilNs) > 0;
+  }
+
+  synchronized int waitMs() {
+    return isAsked() ? Clock.msUntil(dueNs) : Integer.MAX_VALUE;
+  }
+
+  /** Asks the nodes, and returns whether a majority has the code. */
+  boolean check(Courier courier) throws InterruptedException {
+    boolean passes = witnesses.areStillSaved(courier);
+    synchronized (this) {
+      if (passes && isAsked()) {
+        askedUntilNs = System.nanoTime();
+        freshUntilNs = Clock.after(FRESH_MS);
+        backoff.reset();
+      } else if (isAsked()) {
+        dueNs = Clock.after(backoff.nextMs());
+      }
+    }
+    return passes;
+  }
+}

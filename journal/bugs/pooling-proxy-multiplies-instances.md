@@ -1,0 +1,11 @@
+# A pooling proxy multiplied the instances
+
+**Found by** a model tester.
+
+**How it showed.** `revoke` and `status` counted one instance once for each of the proxy's connections.
+
+**Cause.** Nodes counted connections.
+
+**Fix.** They count the id with which each client begins its nonces.
+
+**Test.** `faults/client/pooling-proxy-multiplies-instances`.
