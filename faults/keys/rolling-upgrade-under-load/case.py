@@ -9,7 +9,7 @@ from warmth import Checks, is_warm
 
 HERE = Path(__file__).resolve().parent
 r, expect = Rig(sys.argv[1]), Checks()
-old = release("ad5bf258")
+old = release(sys.argv[2])
 
 
 def load(launcher, prefix):

@@ -96,6 +96,11 @@ final class Call implements Runnable {
     }
   }
 
+  /** Whether {@link #startOnKeptConnection} got the request out. Ask before the call is run. */
+  boolean isSent() {
+    return connection != null;
+  }
+
   /** How long heartbeats kept {@link #startOnKeptConnection} waiting, which is no delay. */
   long heldNs() {
     return heldNs;

@@ -46,6 +46,7 @@ final class Courier {
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
   private long lackingInARow;
+  private String whyCutOff = "";
 
   Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
     this.config = config;
@@ -58,6 +59,11 @@ final class Courier {
   /** The build's epoch, as far as it is known. */
   long epoch() {
     return epoch;
+  }
+
+  /** Why the last attempt did not reach a majority, or the empty string if it may have. */
+  String whyCutOff() {
+    return whyCutOff;
   }
 
   Outcome deliver(Parcel parcel) throws InterruptedException {
@@ -229,6 +235,8 @@ final class Courier {
     Broadcast broadcast =
         new Broadcast(links.all(), first, patience.begin() + parcel.extraMs * 1_000_000);
     int willing = links.size();
+    int inReach = links.size();
+    whyCutOff = "";
     while (attempt.state() == PublishAttempt.State.PENDING) {
       Call.Event event = broadcast.next();
       if (event == null) {
@@ -241,6 +249,7 @@ final class Courier {
       }
       if (event.kind() == Call.Kind.FAILED) {
         attempt.failed();
+        whyCutOff = --inReach < bearings.majority() ? call.problem() : "";
         continue;
       }
       diagnosis.heard(call.link, call.answer());

@@ -252,6 +252,10 @@ final class Follower implements Runnable {
     for (Link link : links.all()) {
       link.query = query;
     }
+    String problem = relay == null ? "" : relay.takeLookupProblem();
+    if (!problem.isEmpty() && !closed) {
+      inbox.warn(problem);
+    }
   }
 
   private void takeAdvice(RelayLink from) {
@@ -373,7 +377,7 @@ final class Follower implements Runnable {
         watch.startIfDue();
         Segment segment;
         try {
-          segment = call.openSegment(nonces.get(i), from.fetch(call.link, nonces, i));
+          segment = openFrom(from, call, nonces, i);
         } catch (IOException | MalformedException | SealException e) {
           if (e instanceof RelayLink.NodeFailed && ++nodesFailedAtTheRelay < links.size()) {
             throw new Download.Outpaced(call.link, (call.link.index + 1) % links.size());
@@ -391,6 +395,17 @@ final class Follower implements Runnable {
     }
     if (closed) {
       throw new IOException("the client is closed");
+    }
+  }
+
+  private static Segment openFrom(RelayLink from, Call call, List<byte[]> nonces, int index)
+      throws IOException {
+    Frames frames = from.fetch(call.link, nonces, index);
+    try {
+      return call.openSegment(nonces.get(index), frames);
+    } catch (MalformedException | SealException e) {
+      from.reportDamaged(nonces.get(index));
+      throw e;
     }
   }
 

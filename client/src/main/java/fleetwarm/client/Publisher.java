@@ -44,6 +44,7 @@ final class Publisher extends Thread {
   private long retryNs = System.nanoTime();
   private long loansRetryNs = retryNs;
   private int batchLimit = MAX_BATCH;
+  private boolean hasToldOfALimit;
   private volatile boolean encoding;
   private volatile boolean closing;
 
@@ -209,10 +210,28 @@ final class Publisher extends Thread {
       outbox.refuse(batch.get(0), "the nodes call it invalid");
     } else if (Clock.msSince(startNs) >= STALL_MS) {
       setAsideLarge(batch);
+    } else if (batch.size() == 1 && isTurnedAway(batch.get(0))) {
+      setAsideLarge(batch);
     }
     batchLimit = Math.max(batch.size() / 2, 1);
     pause(outcome == Courier.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
     return false;
+  }
+
+  /** Whether something on the way, such as a proxy, passes small requests but not this one. */
+  private boolean isTurnedAway(Publication failed) throws InterruptedException {
+    long bytes = Publication.bytesOf(failed.chunks());
+    String problem = courier.whyCutOff();
+    if (bytes < LARGE_BYTES || problem.isEmpty() || !courier.report(List.of())) {
+      return false;
+    }
+    if (!hasToldOfALimit) {
+      hasToldOfALimit = true;
+      inbox.warn(
+          ("an entry of " + bytes + " bytes does not reach the nodes, though small requests do (")
+              + (problem + "); let any proxy before them pass bodies of 16 MiB"));
+    }
+    return true;
   }
 
   /** On a slow link they go alone from now on, and after the others. */

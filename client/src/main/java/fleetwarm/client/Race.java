@@ -1,6 +1,7 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one request answered by any node. It asks one at a time, and adds the next when that one
@@ -26,6 +28,10 @@ final class Race {
   private final int width;
   private long deadlineNs;
   private boolean favoursTheFirst;
+
+  /** A poll that the node may hold past the deadline, behind a proxy that drops heartbeats. */
+  private @Nullable Call longPoll;
+
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
 
@@ -53,6 +59,7 @@ final class Race {
     if (hasStarted) {
       call.run();
     } else {
+      longPoll = Heartbeat.mostFor(request) > 0 && call.isSent() ? call : null;
       call.link.submit(call);
       events.add(new Call.Event(call, Call.Kind.SILENT));
     }
@@ -92,11 +99,16 @@ final class Race {
     boolean askNext = calls.isEmpty();
     List<Link> failed = new ArrayList<>();
     long againNs = 0;
+    Call held = longPoll;
     for (int ended = 0; ended < Math.max(width, calls.size()); ) {
       boolean overdue = Clock.msUntil(deadlineNs) == 0 && !calls.isEmpty();
       if (askNext && !overdue && calls.size() < links.size()) {
         Call call = newCall(nextLink(), request, calls.isEmpty() ? silenceMs : 2 * silenceMs);
         call.link.submit(call);
+      } else if (!overdue && held != null && isOnlyHope(held, askNext)) {
+        held.abort();
+        held.link.submit(newCall(held.link, request, 2 * silenceMs));
+        held = null;
       } else if (!overdue
           && calls.size() >= links.size()
           && !failed.isEmpty()
@@ -119,7 +131,9 @@ final class Race {
         askNext = event.call().equals(latest);
         if (event.kind() != Call.Kind.SILENT) {
           ended++;
-          failed.add(event.call().link);
+          if (held != null || !event.call().equals(longPoll)) {
+            failed.add(event.call().link);
+          }
           againNs = afterAPause();
         }
       }
@@ -129,6 +143,13 @@ final class Race {
       problems.add(call.problem());
     }
     throw new IOException(String.join("; ", problems));
+  }
+
+  /** Whether all other nodes have had their chance, and so a prompt answer is asked of this one. */
+  private boolean isOnlyHope(Call held, boolean isLatestSilent) {
+    return !held.finished()
+        && calls.size() >= links.size()
+        && (isLatestSilent || calls.get(calls.size() - 1).finished());
   }
 
   /** The time that the winner took shows how busy all nodes are. */

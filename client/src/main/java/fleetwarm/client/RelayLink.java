@@ -68,6 +68,8 @@ final class RelayLink {
   private long shunnedUntilNs = System.nanoTime();
   private volatile @Nullable Detour detour;
   private boolean hasSpentItsAllowance;
+  private String untoldLookup = "";
+  private boolean hasNoAddress;
   private boolean isPaused;
   private boolean hasMetAHerd;
   private boolean wasLeftAsLate;
@@ -248,6 +250,24 @@ final class RelayLink {
       route.failed(String.valueOf(target));
       target = null;
     }
+    return inWords(cause);
+  }
+
+  /** Says once that the name has no address, until it has had one again. Else the empty string. */
+  synchronized String takeLookupProblem() {
+    String words = untoldLookup;
+    untoldLookup = "";
+    return words;
+  }
+
+  /** Has the relay forget a segment that did not open, which it cannot check for lack of a key. */
+  void reportDamaged(byte[] nonce) throws IOException {
+    if (connection != null && !isPaused) {
+      connection.get(address, Relaying.PATH + Relaying.hex(nonce), Relaying.DAMAGED_HEADER + ": 1");
+    }
+  }
+
+  private String inWords(Exception cause) {
     return "reading from the nodes, as the relay " + address + " failed: " + Route.describe(cause);
   }
 
@@ -287,12 +307,15 @@ final class RelayLink {
     @Override
     public void run() {
       String found = null;
+      IOException failure = null;
       try {
         found = route.next(List.of());
       } catch (IOException unknown) {
-        // The nodes are asked meanwhile.
+        failure = unknown;
       }
       synchronized (RelayLink.this) {
+        untoldLookup = failure == null || hasNoAddress ? "" : inWords(failure);
+        hasNoAddress = failure != null;
         target = found;
         shunnedUntilNs = Clock.after(found == null ? SHUN_MS : 0);
         isLookingUp = false;

@@ -27,6 +27,9 @@ public final class Relaying {
   /** The nonces that the follower will ask for next, with commas between them. */
   public static final String NEXT_HEADER = "Fleetwarm-Next";
 
+  /** The segment did not open, and the relay is to forget it. */
+  public static final String DAMAGED_HEADER = "Fleetwarm-Damaged";
+
   public static final int MOST_NEXT = 8;
 
   /** A relay that waits for the node sends a {@link Heartbeat#RESPONSE} this often. */

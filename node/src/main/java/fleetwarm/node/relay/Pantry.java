@@ -40,6 +40,11 @@ final class Pantry {
     return begun;
   }
 
+  synchronized void forget(String nonce) {
+    byte[] frame = oldestFirst.remove(nonce);
+    bytes -= frame == null ? 0 : frame.length;
+  }
+
   private synchronized void end(String nonce, byte @Nullable [] frame) {
     coming.remove(nonce);
     if (frame != null) {

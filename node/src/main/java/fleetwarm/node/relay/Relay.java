@@ -120,6 +120,10 @@ public final class Relay implements AutoCloseable {
                     }));
   }
 
+  void forget(String hex) {
+    pantry.forget(Relaying.hex(Relaying.nonce(hex)));
+  }
+
   void countServed(int bytes) {
     served.inc(bytes);
   }

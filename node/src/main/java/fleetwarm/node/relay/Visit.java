@@ -45,7 +45,10 @@ final class Visit extends SimpleChannelInboundHandler<FullHttpRequest> {
     isAnswering = true;
     String uri = request.uri();
     try {
-      if (uri.startsWith(Relaying.PATH)) {
+      if (uri.startsWith(Relaying.PATH) && request.headers().contains(Relaying.DAMAGED_HEADER)) {
+        relay.forget(uri.substring(Relaying.PATH.length()));
+        say(context, OK, "forgotten\n");
+      } else if (uri.startsWith(Relaying.PATH)) {
         serve(context, request);
       } else if (uri.equals(Relaying.NODES_PATH)) {
         var unused =

@@ -55,13 +55,15 @@ final class Formation {
 
   /**
    * Its {@code --peers} may name members who are yet to be added. If most of a shorter list say
-   * that they founded a cluster with this node, it goes on as if it had been given that list.
+   * that they founded a cluster with this node, it goes on as if it had been given that list. Once
+   * a loss is accepted fewer will do, if all the others have said that they have nothing.
    */
   private boolean takeFewerFounders() {
     if (self.members().generation() > 0
         || peers.stream().allMatch(peer -> peer.foundersDigest == 0)) {
       return false;
     }
+    long blanks = peers.stream().filter(peer -> peer.isBlank).count();
     for (Members fewer : self.members().shorterLists()) {
       long witnesses =
           peers.stream()
@@ -70,7 +72,8 @@ final class Formation {
                       peer.foundersDigest == fewer.digest()
                           && fewer.names().contains(peer.seat.name()))
               .count();
-      if (witnesses >= fewer.majority()) {
+      if (witnesses >= fewer.majority()
+          || (acceptLoss && witnesses > 0 && witnesses + blanks == peers.size())) {
         host.log().accept("the members are still " + String.join(",", fewer.names()));
         self.change(self.identity().among(fewer.roster()));
         return true;

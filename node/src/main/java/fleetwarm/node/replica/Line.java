@@ -36,6 +36,7 @@ final class Line {
     self.adopt(greeting.cluster(), greeting.roster());
     boolean isFounder = greeting.cluster() != Identity.NONE && greeting.generation() == 0;
     peer.foundersDigest = isFounder ? greeting.membersDigest() : 0;
+    peer.isBlank = greeting.cluster() == Identity.NONE && greeting.generation() == 0;
     if (isOfAnotherGeneration(greeting)
         || !(peer.isGuest() || self.members().roster().seats().contains(peer.seat))) {
       fail(); // Whichever is behind has now been told.

@@ -27,6 +27,9 @@ final class Peer {
   /** The digest of its members, if its last reply was from a founder of a cluster; else 0. */
   long foundersDigest;
 
+  /** Whether it has last said that it knows no cluster, whatever its list of members. */
+  boolean isBlank;
+
   /** Whether the present call has gone unanswered for longer than its link explains. */
   boolean isLate;
 
