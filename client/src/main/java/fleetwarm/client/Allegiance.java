@@ -104,7 +104,8 @@ final class Allegiance {
       isGone &= !place.leadsTo(own);
       if (place.member == null || place.isShared) {
         continue;
-      } else if (own.roster().seatOf(place.member) == null) {
+      }
+      if (own.roster().seatOf(place.member) == null) {
         current.remove(place);
       } else if (place.leadsTo(other)) {
         seatsTaken.add(place.member);

@@ -98,7 +98,7 @@ public final class Bearings {
   /** Takes a lookup. Returns whether the name has turned out to stand for several places. */
   synchronized boolean resolved(Place place, List<String> literals) {
     if (place.host != null || literals.size() > 1) {
-      places.resolved(place.address, literals);
+      places.resolved(place.address, literals, allegiance.home());
       update();
     }
     return places.isSplit(place);

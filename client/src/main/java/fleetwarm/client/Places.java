@@ -85,8 +85,12 @@ final class Places {
     return place.host == null && hostsOfName.containsKey(place.address.toString());
   }
 
-  /** A given name stands for all its hosts. One host often has an address of each family. */
-  void resolved(Address name, List<String> literals) {
+  /**
+   * A given name stands for all its hosts. One host often has an address of each family. A name
+   * server may give them in any order, or only some each time. So known ones keep their order, and
+   * one that is left out stays until it fails or leads elsewhere.
+   */
+  void resolved(Address name, List<String> literals, @Nullable Sender home) {
     if (name.placeIn(addresses) < 0) {
       return;
     }
@@ -108,7 +112,16 @@ final class Places {
     }
     if (first.size() > 1 || !before.isEmpty()) {
       first.addAll(haveFailed ? others : List.of());
-      hostsOfName.put(name.toString(), first.subList(0, Math.min(first.size(), MOST_HOSTS)));
+      Set<Place> hosts = new LinkedHashSet<>();
+      for (Place known : before) {
+        if (first.contains(known)
+            || (!known.hasFailed && home != null && !known.hasLedToAnotherThan(home))) {
+          hosts.add(known);
+        }
+      }
+      hosts.addAll(first);
+      hostsOfName.put(
+          name.toString(), new ArrayList<>(hosts).subList(0, Math.min(hosts.size(), MOST_HOSTS)));
     }
   }
 

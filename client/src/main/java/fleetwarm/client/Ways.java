@@ -49,7 +49,7 @@ final class Ways {
     for (Place place : given) {
       unknown += place.member == null ? 1 : 0;
       boolean mayServe =
-          place.member == null || place.isShared
+          (place.member == null || place.isShared)
               ? !unplaced.isEmpty() && !(place.isShared && doNamesWork)
               : !prefersNames && members.contains(place.member);
       if (isShort || mayServe || chosen.contains(place)) {

@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -118,8 +118,14 @@ final class Supplies {
         : allOf(List.of());
   }
 
-  private void later(Callable<CompletableFuture<Void>> step) {
-    var unused = loop.schedule(step, PROBE_MS, MILLISECONDS);
+  private void later(Supplier<CompletableFuture<Void>> step) {
+    var unused =
+        loop.schedule(
+            () -> {
+              var unusedStep = step.get();
+            },
+            PROBE_MS,
+            MILLISECONDS);
   }
 
   private CompletableFuture<Void> probe(Supply node) {
