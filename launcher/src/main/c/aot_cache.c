@@ -90,6 +90,16 @@ static const char *choose_classes(const Making *making, const char *classes) {
   return chosen;
 }
 
+// The JVM refuses a cache whose path has a folder with files, but lets a start add to that path.
+static const char *up_to_last_jar(const char *class_path) {
+  List entries = split(class_path, ':');
+  for (; entries.count > 0; entries.count--) {
+    const char *last = entries.items[entries.count - 1];
+    if (is_file(last) || MATCHES(last, "[*]", "*/[*]")) break;
+  }
+  return join(entries, ":");
+}
+
 void dump_classes(const Making *making, const char *classes) {
   Recipe recipe = making->recipe;
   List command = {0};
@@ -100,7 +110,7 @@ void dump_classes(const Making *making, const char *classes) {
   for (size_t i = 0; i < recipe.options.count; i++) {
     if (!is_about_layout(recipe.options.items[i])) ADD(&command, recipe.options.items[i]);
   }
-  const char *class_path = *recipe.jar ? recipe.jar : recipe.class_path;
+  const char *class_path = *recipe.jar ? recipe.jar : up_to_last_jar(recipe.class_path);
   // Another agent would get none of the service's classes from the cache: see OtherAgents.
   if (*class_path && !*recipe.agents) ADD(&command, "-cp", class_path);
   if (*recipe.module_path) ADD(&command, "-p", recipe.module_path);

@@ -11,7 +11,8 @@ bool is_about_layout(const char *option) {
   return MATCHES(option, "-Xm[sx]*", "-m[sx][0-9]*", "-XX:MaxHeapSize=*", "-XX:MinHeapSize=*",
                  "-XX:InitialHeapSize=*", "-XX:MaxRAM*", "-XX:MinRAM*", "-XX:InitialRAM*",
                  "-XX:[+-]Use*GC", "-XX:[+-]UseCompressedOops", "-XX:[+-]UseCompactObjectHeaders",
-                 "-XX:ObjectAlignmentInBytes=*", "-XX:[+-]CompactStrings");
+                 "-XX:ObjectAlignmentInBytes=*", "-XX:[+-]CompactStrings", "-XX:[+-]AggressiveHeap",
+                 "-XX:G1HeapRegionSize=*");
 }
 
 List about_layout(List options) {
@@ -24,7 +25,8 @@ List about_layout(List options) {
 
 Layout find_layout(const char *java, List options) {
   List command = {0}, flags = {0};
-  ADD(&command, java, "-XX:+UnlockExperimentalVMOptions", "-XX:+UnlockDiagnosticVMOptions");
+  ADD(&command, java, "-XX:+UnlockExperimentalVMOptions", "-XX:+UnlockDiagnosticVMOptions",
+      "-XX:+IgnoreUnrecognizedVMOptions");
   add_all(&command, about_layout(options).items);
   ADD(&command, "-XX:+PrintFlagsFinal", "-version");
   Answer told = ask_java(command.items, ERRORS_IN_OUTPUT);

@@ -69,7 +69,9 @@ static const char *train(List command, const char *sender) {
     int own = status_of(service);
     alarm(0);
     // That command may itself have stopped it.
-    if (!was_running && own != 0 && own != 128 + SIGTERM && own != 128 + SIGINT) {
+    bool was_stopped =
+        own == 128 + SIGTERM || own == 128 + SIGINT || (was_running && own == 128 + SIGKILL);
+    if (own != 0 && !was_stopped) {
       ended = status == 0 ? "the service" : ended;
       status = status == 0 ? own : status;
     }

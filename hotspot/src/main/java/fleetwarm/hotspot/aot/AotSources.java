@@ -34,7 +34,10 @@ public final class AotSources {
   private final List<String> lines = new ArrayList<>();
   private final Set<File> seen = new HashSet<>();
 
-  /** Folders and absent entries count only if a jar follows, whose classes they could hide. */
+  /**
+   * Folders and absent entries count only if a jar follows or a manifest names them. The maker is
+   * not given the others.
+   */
   private final List<String> pending = new ArrayList<>();
 
   private AotSources() {}
@@ -154,14 +157,7 @@ public final class AotSources {
       pending.add(line(file.isDirectory() ? "folder" : "absent", file));
       return;
     }
-    for (String place : pending) {
-      File folder = new File(place.substring(place.indexOf(' ') + 1));
-      if (!filesIn(folder).isEmpty()) {
-        throw new IOException(folder + " comes before a jar, and is not empty");
-      }
-    }
-    lines.addAll(pending);
-    pending.clear();
+    countPending("comes before a jar");
     for (var urls = new StringTokenizer(addJar(file)); urls.hasMoreTokens(); ) {
       addFromManifest(resolve(file, urls.nextToken()));
     }
@@ -176,6 +172,18 @@ public final class AotSources {
       lines.add(line("link", file));
     }
     addEntry(file);
+    countPending("is named by a manifest");
+  }
+
+  private void countPending(String why) throws IOException {
+    for (String place : pending) {
+      File folder = new File(place.substring(place.indexOf(' ') + 1));
+      if (!filesIn(folder).isEmpty()) {
+        throw new IOException(folder + " " + why + ", and is not empty");
+      }
+    }
+    lines.addAll(pending);
+    pending.clear();
   }
 
   /** Returns its manifest's class path, if the jar is new. */
