@@ -19,6 +19,9 @@ final class BodyBudget {
   /** A small body displaces any that has been on the wire for so long. */
   private static final long PROMPT_MS = 1_000;
 
+  /** A late body gives way to a large one if it took that long for one of so many parts. */
+  private static final int PARTS = 64;
+
   private final LongSupplier clockMs;
 
   /** The oldest first. */
@@ -36,6 +39,7 @@ final class BodyBudget {
     private int bytes;
     private int wholeBytes;
     private long sinceMs;
+    private long lastPartMs;
 
     /** {@code hangUp} must only ask for the connection to be closed. */
     Share(Runnable hangUp) {
@@ -49,6 +53,10 @@ final class BodyBudget {
         long most = (isSmall ? ALL_BYTES : LARGE_BODIES_BYTES) - (wanted - bytes);
         if (wanted > bytes && !displaceDownTo(most, isSmall)) {
           return false;
+        }
+        int part = Math.max(1, ofBodyBytes / PARTS);
+        if (wanted / part != bytes / part) {
+          lastPartMs = clockMs.getAsLong();
         }
         taken += wanted - bytes;
         bytes = wanted;
@@ -67,7 +75,10 @@ final class BodyBudget {
         if (ageMs < PROMPT_MS) {
           break;
         }
-        if (!other.equals(this) && (isSmall || ageMs > Deadline.usualMs(other.wholeBytes))) {
+        boolean crawls =
+            ageMs > Deadline.usualMs(other.wholeBytes)
+                && clockMs.getAsLong() - other.lastPartMs > PROMPT_MS;
+        if (!other.equals(this) && (isSmall || crawls)) {
           all.remove();
           taken -= other.bytes;
           other.bytes = 0;
