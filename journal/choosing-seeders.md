@@ -15,7 +15,7 @@ drew its lot before it knew of the others.
 | The first node in a ring gives two places, and each later one steps in after 10 s more of vacancy | Chosen. |
 
 A node skips those before it that it does not hear, so a dead one costs no wait. The delay is for a node that its peers hear and instances do not. Seeders tell every node
-that they hold a place, each 3 s, for a lease of 15 s. Nodes store nothing and never talk about it. An instance asks one node first, so a start of a seeded build costs one request.
+that they hold a place, each 3 s, for a lease of 15 s. Nodes never talk about places, and store only [the round](#what-outlasts-a-node). An instance asks one node first, so a start of a seeded build costs one request.
 
 `ElectionTest` runs the real state machines of both sides with 800 askers and five nodes. With 100 seeds for each row:
 
@@ -87,3 +87,17 @@ Three came after the outage: one seeder of a cohort was done, its twin still sai
 
 [The record of requests](independent-check.md) twice left a place vacant for over two minutes. A restarted node heard of the round from the one seeder that was left, and had never known of the other. So it saw no loss, and kept the place for a start that did not come.
 Such a node now gives the place to a running instance too. In a round that a lack has called for, that can cost one running instance its warmth.
+
+## What outlasts a node
+
+Model testers restarted the nodes, which then forgot whether a seeder had finished. These options were weighed by reading, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Each node keeps a note on its own disk | A node that was down when the seeder finished would keep the round open for good, and a replaced one would know nothing. |
+| The seeder writes a note | Seeders of earlier releases would not, and a dead one cannot tell of its death. |
+| A node [stamps](order-of-builds.md) the build with one number that only grows | Chosen. Nodes that write the same number write the same entry, and the highest counts. |
+
+Code with no stamp still counts as finished, unless its named seeders say otherwise. Earlier releases stored such builds, and a seeder with `--seed` and no name tells nothing.
+
+The number also counts the seeders that died without a word and were replaced. At ten, no more are replaced, since the hourly pause alone would let seeding kill instances for ever. Seeders that give their places back do not count, as a service that often scales to zero has many of those.

@@ -24,6 +24,9 @@ public final class Bidder {
   /** An instance asks less often with age, so a vacant place mostly goes to a young one. */
   private static final int AGES_PER_PAUSE = 8;
 
+  /** But a crowd as a whole keeps asking, so that no place stays vacant for long. */
+  private static final long PAUSE_PER_INSTANCE_MS = 250;
+
   private static final int START_MS = 60_000;
   private static final int SHORTEST_PATIENCE_MS = 2_000;
 
@@ -41,6 +44,7 @@ public final class Bidder {
   private long dueMs;
   private long spokeAtMs;
   private int patienceMs = SHORTEST_PATIENCE_MS;
+  private long longestPauseMs = LONGEST_PAUSE_MS;
   private boolean seesVacancy;
 
   /** Whether it seeds on, but the nodes need to hear no more of that. */
@@ -128,8 +132,15 @@ public final class Bidder {
   }
 
   private long pauseMs(long nowMs) {
-    long pauseMs = Math.max(SHORTEST_PAUSE_MS, (nowMs - startMs) / AGES_PER_PAUSE);
-    return Math.min(pauseMs, LONGEST_PAUSE_MS);
+    long pauseMs = Math.min(longestPauseMs, (nowMs - startMs) / AGES_PER_PAUSE);
+    return Math.max(pauseMs, SHORTEST_PAUSE_MS);
+  }
+
+  /** Takes about how many instances the build has, or 0 if that is not known. */
+  public synchronized void seeCrowd(int instances) {
+    if (instances > 0) {
+      longestPauseMs = Math.min(instances * PAUSE_PER_INSTANCE_MS, LONGEST_PAUSE_MS);
+    }
   }
 
   private long scattered(long ms) {

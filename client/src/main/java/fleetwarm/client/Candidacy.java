@@ -66,6 +66,14 @@ public final class Candidacy implements Runnable, AutoCloseable {
     return known == null ? Casting.NO_REPORTS : known.bar();
   }
 
+  /** See {@link Bidder#seeCrowd}. */
+  public void seeCrowd(int instances) {
+    Bidder known = bidder;
+    if (known != null) {
+      known.seeCrowd(instances);
+    }
+  }
+
   /** See {@link Bidder#reportLack}. */
   public void reportLack(int methods) {
     Bidder known = bidder;

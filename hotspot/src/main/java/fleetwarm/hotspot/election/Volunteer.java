@@ -66,6 +66,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   /** For an instance that takes code. It looks ever less often. */
   public void watch(Sharing<?> sharing, long nowNs) {
+    candidacy.seeCrowd(sharing.crowd());
     int bar = candidacy.bar();
     boolean knowsTheCache = !sharing.awaitsPack() && !sharing.hasWork() && sharing.crowd() > 0;
     if (nowNs - dueNs >= 0 && bar != Casting.NO_REPORTS && knowsTheCache && !Marking.isUnderWay()) {

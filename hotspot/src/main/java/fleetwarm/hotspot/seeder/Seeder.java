@@ -177,7 +177,7 @@ public final class Seeder implements Role {
       reader.drains = true;
     } else if (aot.isDone() && isDrained && isSaved && !setup.estate.isBusy()) {
       isSeeded = true;
-      sharing.reportRun(State.SEEDED, evidence);
+      reportFinal(evidence);
     } else if (sharing.hasLostPublishes()) {
       sharing.reportRun(State.FAILED, "not all of its code could be saved");
     }
@@ -279,6 +279,17 @@ public final class Seeder implements Role {
       sharing.reportRun(State.FAILED, "it ended before all of its code was saved");
     } else if (setup.evidence.isBatch() && !reader.sawServiceCode) {
       sharing.reportRun(State.FAILED, "it exited with 0, but none of its own code was hot");
+    } else {
+      reportFinal(evidence);
+    }
+  }
+
+  private void reportFinal(String evidence) {
+    if (!reader.sawServiceCode && ChildJvms.exist()) {
+      sharing.reportRun(
+          State.FAILED,
+          "none of its own code was hot, and it has started another JVM, which runs as plain java."
+              + " Run the service in the first JVM, or start the other one with fleetwarm");
     } else {
       sharing.reportRun(State.SEEDED, evidence);
     }

@@ -35,6 +35,7 @@ public final class Child implements Runnable {
   private static final int SIGNAL_SET_BYTES = 128;
   private static final int READ = 0;
   private static final int PIPE2 = 293;
+  private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int CLOSE_ON_EXEC_AND_NEVER_BLOCK = 0x80800;
   private static final int STATUS_CHARS = 4;
   private static final int NO_PIPE = -1;
@@ -50,6 +51,9 @@ public final class Child implements Runnable {
   /** The end of a pipe from its standard output. */
   private int output = NO_PIPE;
 
+  /** The end of a pipe to its standard input. Nothing is written to it. */
+  private int lifeline = NO_PIPE;
+
   /** The command starts with a path. The child gains some variables, lacks others, and is mute. */
   public Child(List<String> command, Map<String, String> with, List<String> without)
       throws IOException {
@@ -58,7 +62,8 @@ public final class Child implements Runnable {
 
   /**
    * A child that has our standard error, and leads a process group of its own. Its standard output
-   * is only for its status, as a line of digits: the kernel keeps none if we ignore SIGCHLD.
+   * is only for its status, as a line of digits: the kernel keeps none if we ignore SIGCHLD. Its
+   * standard input ends when this process does.
    */
   public static Child beside(List<String> command, List<String> without) throws IOException {
     return new Child(command, variables(Map.of(), without), /* isBeside= */ true);
@@ -84,10 +89,17 @@ public final class Child implements Runnable {
     Native.call(Native.function("posix_spawnattr_setflags"), attributes, flags, 0);
     boolean prints = isBeside && new File("/proc/self/fd/" + STANDARD_ERROR).exists();
     int input = NO_PIPE;
+    int watched = NO_PIPE;
     try {
       if (isBeside) {
-        input = openPipe();
+        int[] ends = openPipe(CLOSE_ON_EXEC_AND_NEVER_BLOCK);
+        output = ends[0];
+        input = ends[1];
+        ends = openPipe(CLOSE_ON_EXEC);
+        watched = ends[0];
+        lifeline = ends[1];
         Native.call(Native.function("posix_spawn_file_actions_adddup2"), actions, input, 1);
+        Native.call(Native.function("posix_spawn_file_actions_adddup2"), actions, watched, 0);
       }
       // The service's files and sockets are not closed by an exec.
       String[] descriptors = new File("/proc/self/fd").list();
@@ -110,10 +122,11 @@ public final class Child implements Runnable {
           -(int) Native.call(spawn, pidAt, path, actions, attributes, arguments, variables));
       pid = Raw.i4(pidAt);
     } catch (IOException e) {
-      close(output);
+      closePipes();
       throw e;
     } finally {
       close(input);
+      close(watched);
       Native.call(Native.function("posix_spawn_file_actions_destroy"), actions, 0, 0);
       for (long block : new long[] {arguments, variables, nothing, actions, attributes}) {
         Raw.UNSAFE.freeMemory(block);
@@ -122,19 +135,25 @@ public final class Child implements Runnable {
   }
 
   private static boolean isKept(int descriptor, boolean isBeside, boolean prints) {
-    return descriptor == STANDARD_ERROR ? prints : descriptor == 1 && isBeside;
+    return descriptor == STANDARD_ERROR ? prints : descriptor < STANDARD_ERROR && isBeside;
   }
 
-  /** Returns the child's end. */
-  private int openPipe() throws IOException {
+  /** Returns the end that reads, and then the one that writes. */
+  private static int[] openPipe(int flags) throws IOException {
     long ends = Raw.allocate(2 * Integer.BYTES);
     try {
-      Linux.check(Linux.call(PIPE2, ends, CLOSE_ON_EXEC_AND_NEVER_BLOCK, 0));
-      output = Raw.i4(ends);
-      return Raw.i4(ends + Integer.BYTES);
+      Linux.check(Linux.call(PIPE2, ends, flags, 0));
+      return new int[] {Raw.i4(ends), Raw.i4(ends + Integer.BYTES)};
     } finally {
       Raw.UNSAFE.freeMemory(ends);
     }
+  }
+
+  private void closePipes() {
+    close(output);
+    close(lifeline);
+    output = NO_PIPE;
+    lifeline = NO_PIPE;
   }
 
   private static void close(int descriptor) {
@@ -164,8 +183,7 @@ public final class Child implements Runnable {
     long length = Math.max(0, Linux.call(READ, output, at, STATUS_CHARS));
     String told = new String(Raw.bytes(at, (int) length), ISO_8859_1);
     Raw.UNSAFE.freeMemory(at);
-    close(output);
-    output = NO_PIPE;
+    closePipes();
     try {
       return Integer.parseInt(told.strip());
     } catch (NumberFormatException toldNone) {
@@ -176,8 +194,7 @@ public final class Child implements Runnable {
   /** Sends SIGTERM to the group of a child that runs {@link #beside} us and has given no status. */
   public void stop() {
     Linux.call(KILL, -pid, SIGTERM, 0);
-    close(output);
-    output = NO_PIPE;
+    closePipes();
   }
 
   private static List<byte[]> variables(Map<String, String> with, List<String> without) {

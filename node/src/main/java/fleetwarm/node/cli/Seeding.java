@@ -1,5 +1,6 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Run;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -110,7 +112,8 @@ final class Seeding {
     if (verdicts.isEmpty()) {
       return verdict(cohort.get(0));
     } else if (verdicts.size() == 1) {
-      return verdicts.get(0);
+      Verdict only = verdicts.get(0);
+      return only.outcome == Outcome.SEEDED ? doubt(cohort).orElse(only) : only;
     }
     boolean isOver = verdicts.stream().allMatch(one -> one.outcome.compareTo(Outcome.OPEN) < 0);
     return new Verdict(
@@ -120,6 +123,28 @@ final class Seeding {
             .collect(
                 Collectors.joining(
                     "; ", "several programs seed under this name, so " + ADD_PROGRAM + ": ", "")));
+  }
+
+  /**
+   * Turns rest on the seeders' clocks, and the nodes' order on how soon each reached the cache. If
+   * the two disagree on which build got the name last, both builds must be seeded.
+   */
+  private Optional<Verdict> doubt(List<Report> cohort) {
+    long named = candidates(cohort).get(0).build.notes().order(Milestone.NAMED);
+    return cohort.stream()
+        .filter(report -> report.run.program().isEmpty() && report.run.turn() != 0)
+        .filter(report -> report.build.notes().names().indexOf(name) == 0)
+        .filter(report -> report.build.notes().order(Milestone.NAMED) > named)
+        .findFirst()
+        .map(this::verdict)
+        .filter(rival -> rival.outcome != Outcome.SEEDED)
+        .map(
+            rival ->
+                new Verdict(
+                    rival.outcome,
+                    rival.words
+                        + "; it reached the cache after the seeder of another build, so give each"
+                        + " seeder a new --run"));
   }
 
   private Verdict verdict(Report report) {

@@ -1,5 +1,6 @@
 package fleetwarm.node.http;
 
+import fleetwarm.node.serve.Gauges;
 import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
@@ -20,8 +21,9 @@ final class FleetGauge {
 
   private FleetGauge() {}
 
-  static void set(Gauge gauge, List<Census.Group> groups, List<NodeStatus.Build> builds) {
+  static void set(Gauge gauge, Gauges gauges, List<NodeStatus.Build> builds) {
     Map<String, String> services = new HashMap<>();
+    gauges.services().forEach((build, service) -> services.put(keyOf(build), service));
     for (NodeStatus.Build build : builds) {
       if (!serviceOf(build).isEmpty()) {
         services.put(keyOf(build.fingerprint()), serviceOf(build));
@@ -29,7 +31,7 @@ final class FleetGauge {
     }
     Map<String, Set<String>> shown = new HashMap<>();
     gauge.clear();
-    for (Census.Group group : largestFirst(groups)) {
+    for (Census.Group group : largestFirst(gauges.followers())) {
       String service = services.getOrDefault(keyOf(group.fingerprint()), "unknown");
       Set<String> states =
           shown.computeIfAbsent(service, first -> new HashSet<>(Set.of(Census.WARM)));

@@ -118,7 +118,7 @@ final class Metrics {
             "Instances that follow at this node: warm, or why not.",
             "service",
             "state"),
-        now.followers(),
+        now,
         status.builds());
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {

@@ -13,6 +13,7 @@ import fleetwarm.protocol.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +31,8 @@ final class Attendance {
 
   record Feed(Hash fingerprint, String cohort) {}
 
-  private record Sighting(Follower follower, long caller, String cohort, long atMs) {}
+  private record Sighting(
+      Follower follower, long caller, String cohort, String service, long atMs) {}
 
   private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
 
@@ -40,7 +42,11 @@ final class Attendance {
     reply.listIn(
         byConnection,
         new Sighting(
-            new Follower(follow.fingerprint(), state), reply.caller(), follow.cohort(), nowMs));
+            new Follower(follow.fingerprint(), state),
+            reply.caller(),
+            follow.cohort(),
+            reply.scope().service(),
+            nowMs));
   }
 
   /** A proxy may send one follower's polls over many connections. */
@@ -58,6 +64,15 @@ final class Attendance {
         .map(each -> new Feed(each.follower().fingerprint(), each.cohort()))
         .distinct()
         .toList();
+  }
+
+  /** The service of each followed build, as far as its followers' keys tell. */
+  Map<Hash, String> services() {
+    return byConnection.values().stream()
+        .filter(each -> !each.service().isEmpty())
+        .collect(
+            Collectors.toMap(
+                each -> each.follower().fingerprint(), Sighting::service, (one, same) -> one));
   }
 
   List<Census.Group> groups(long nowMs) {

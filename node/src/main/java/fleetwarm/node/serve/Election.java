@@ -15,19 +15,17 @@ import java.util.function.BooleanSupplier;
  * What one node knows of the seeders of one build and cohort. It is handed the time, and belongs to
  * one thread at a time.
  *
- * <p>Nodes do not talk about it. The first in a fixed order gives places away at once, and a seeder
- * tells every node that it holds one. Each later node steps in only when a place has stayed vacant
- * for a while longer. So a herd is settled by one node, and a disagreement costs a seeder too many.
- * A <em>round</em> lasts until one of its seeders is done. See journal/choosing-seeders.md.
+ * <p>Nodes share only the {@link Round}. The first in a fixed order gives places away at once, and
+ * a seeder tells every node that it holds one. Each later node steps in only when a place has
+ * stayed vacant for a while longer. So a herd is settled by one node, and a disagreement costs a
+ * seeder too many. A <em>round</em> lasts until one of its seeders is done. See
+ * journal/choosing-seeders.md.
  */
 final class Election {
   static final int PLACES = 2;
 
   /** For each node that comes before this one. */
   static final long DEFERENCE_MS = 10_000;
-
-  /** Seeding may be what kills them, so after so many losses each replacement waits longer. */
-  private static final int FREE_LOSSES = 4;
 
   private static final long FIRST_PAUSE_MS = 30_000;
   private static final int MOST_DOUBLINGS = 7;
@@ -50,28 +48,24 @@ final class Election {
   private boolean hadOneDone;
   private boolean hasCode;
   private boolean takesRunning;
-  private int losses;
-  private long replacesAtMs = Long.MIN_VALUE;
+  private Losses losses = new Losses();
   private long vacantSinceMs;
   private long wantedUntilMs = Long.MIN_VALUE;
   private int bar;
   private int reports;
   private long reportedAtMs;
-  private int reseedings;
+  private int rounds;
   private long reseedsAtMs = Long.MIN_VALUE;
 
   /**
    * Answers a bid.
    *
    * @param rank how many nodes that are in touch come before this one
-   * @param findsCode looks whether the store has code of this cohort
+   * @param findsCode looks whether the store has code of this cohort that no seeder is known to
+   *     have left unfinished
    */
   Casting hear(Bid bid, int rank, BooleanSupplier findsCode, long nowMs) {
-    for (Map.Entry<Long, Place> place : List.copyOf(places.entrySet())) {
-      if (nowMs - place.getValue().heardAtMs >= Stance.LEASE_MS) {
-        lose(place.getKey(), nowMs);
-      }
-    }
+    endLeases(nowMs);
     Verdict verdict;
     if (former.contains(bid.id())) {
       verdict = Verdict.SEEDED;
@@ -92,6 +86,44 @@ final class Election {
     return new Casting(verdict, verdict == Verdict.SEEDED || !isBusy() ? bar : Casting.NO_REPORTS);
   }
 
+  Round round() {
+    return hadOneDone && !isOpen ? Round.done(rounds, bar) : losses.inRound(rounds);
+  }
+
+  /** Takes what another node, or this one before a restart, has stored. */
+  void learn(Round stored, long nowMs) {
+    if (stored.number() <= round().number()) {
+      return;
+    }
+    endLeases(nowMs);
+    if (stored.count() > rounds) {
+      count(stored.count(), nowMs);
+      if (!stored.isDone()) {
+        former.clear(); // It may have taken that round's seeders for stragglers.
+        takesRunning = rounds == 1;
+      }
+    }
+    if (stored.isDone()) {
+      finish(stored.bar());
+    } else {
+      isOpen = true;
+      reports = 0;
+      losses.learn(stored);
+    }
+  }
+
+  boolean hasGivenUp() {
+    return losses.areTooMany();
+  }
+
+  private void endLeases(long nowMs) {
+    for (Map.Entry<Long, Place> place : List.copyOf(places.entrySet())) {
+      if (nowMs - place.getValue().heardAtMs >= Stance.LEASE_MS) {
+        lose(place.getKey(), /* isDeath= */ true, nowMs);
+      }
+    }
+  }
+
   private Verdict ask(Bid bid, int rank, BooleanSupplier findsCode, long nowMs) {
     Place own = places.get(bid.id());
     if (own != null && own.stance.holdsAPlace()) {
@@ -102,14 +134,14 @@ final class Election {
       seat(bid, nowMs);
       return Verdict.CHOSEN;
     }
-    if (!isOpen && !hasCode) {
+    if (!isOpen && !hasCode && !hadOneDone) {
       hasCode = findsCode.getAsBoolean();
       isOpen = !hasCode;
       takesRunning = isOpen;
     }
     boolean isStart = bid.stance() == Stance.STARTING;
     boolean isVacant =
-        isOpen && places.size() < PLACES && nowMs >= replacesAtMs && (isStart || takesRunning);
+        isOpen && places.size() < PLACES && losses.allowAnother(nowMs) && (isStart || takesRunning);
     if (!isVacant && !(isStart && callsForARound(nowMs))) {
       return isOpen ? Verdict.TAKEN : Verdict.SEEDED;
     }
@@ -120,15 +152,18 @@ final class Election {
     if (nowMs - vacantSinceMs < rank * DEFERENCE_MS) {
       return Verdict.VACANT;
     }
+    losses.confirm();
     seat(bid, nowMs);
     return Verdict.CHOSEN;
   }
 
   private void seat(Bid bid, long nowMs) {
     if (!places.containsKey(bid.id())) {
+      losses.takeBack(bid.id());
+      rounds = Math.max(rounds, 1);
       if (callsForARound(nowMs)) {
         List.copyOf(places.keySet()).forEach(this::dismiss);
-        reseedsAtMs = nowMs + pauseMs(2 * reseedings++);
+        count(rounds + 1, nowMs);
         takesRunning = false;
       } else if (!isOpen && !hasCode) {
         // After a restart it cannot know whether the other seeder was lost, and no start may come.
@@ -143,29 +178,38 @@ final class Election {
     }
   }
 
+  private void count(int round, long nowMs) {
+    rounds = round;
+    reseedsAtMs = round > 1 ? nowMs + pauseMs(2 * (round - 2)) : Long.MIN_VALUE;
+  }
+
   private void leave(Bid bid, long nowMs) {
     if (bid.stance() == Stance.DONE) {
-      isOpen = false;
-      hadOneDone = true;
-      takesRunning = false;
-      losses = 0;
-      replacesAtMs = Long.MIN_VALUE;
-      reports = 0;
       // What a seeder could not share, no later one will.
-      bar = (int) Math.min(bid.lacking() * 3L / 2, Casting.NO_REPORTS);
+      finish((int) Math.min(bid.lacking() * 3L / 2, Casting.NO_REPORTS));
     } else {
-      lose(bid.id(), nowMs);
+      lose(bid.id(), /* isDeath= */ false, nowMs);
     }
     dismiss(bid.id());
   }
 
-  private void lose(long id, long nowMs) {
+  private void finish(int nextBar) {
+    rounds = Math.max(rounds, 1);
+    isOpen = false;
+    hadOneDone = true;
+    takesRunning = false;
+    losses = new Losses();
+    reports = 0;
+    bar = nextBar;
+  }
+
+  private void lose(long id, boolean isDeath, long nowMs) {
     Place place = places.remove(id);
     if (place != null && isOpen) {
       takesRunning = true;
       wantedUntilMs = Long.MIN_VALUE;
-      if (place.stance.holdsAPlace() && ++losses > FREE_LOSSES) {
-        replacesAtMs = nowMs + pauseMs(losses - FREE_LOSSES - 1);
+      if (place.stance.holdsAPlace()) {
+        losses.suspect(id, isDeath, nowMs);
       }
     }
   }
@@ -189,14 +233,14 @@ final class Election {
   }
 
   private boolean callsForARound(long nowMs) {
-    return reports == REPORTS && !isBusy() && nowMs >= Math.max(reseedsAtMs, replacesAtMs);
+    return reports == REPORTS && !isBusy() && nowMs >= reseedsAtMs && losses.allowAnother(nowMs);
   }
 
   private boolean isBusy() {
     return places.values().stream().anyMatch(place -> place.stance != Stance.IDLE);
   }
 
-  private static long pauseMs(int doublings) {
+  static long pauseMs(int doublings) {
     return FIRST_PAUSE_MS << Math.min(doublings, MOST_DOUBLINGS);
   }
 }

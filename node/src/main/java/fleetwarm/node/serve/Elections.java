@@ -1,19 +1,19 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Replica;
-import fleetwarm.node.store.BuildId;
-import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request.Bid;
+import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Stance;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each bid to the {@link Election} of its build and cohort. Any thread may call it. */
 final class Elections {
@@ -25,11 +25,10 @@ final class Elections {
 
   private static final long LONGEST_BEAT_MS = Stance.LEASE_MS / 3;
 
-  private record Contest(BuildId build, String cohort) {}
-
   private final Workshop shop;
   private final Revocations revocations;
   private final Readings readings;
+  private final NoteReader notes;
 
   /** The one that was used last comes last. */
   private final Map<Contest, Election> elections = new LinkedHashMap<>(16, 0.75f, true);
@@ -38,7 +37,8 @@ final class Elections {
   private volatile long beatAtMs;
   private volatile long listensUntilMs = Long.MIN_VALUE;
 
-  Elections(Workshop shop, Revocations revocations, Readings readings) {
+  Elections(Workshop shop, Revocations revocations, Readings readings, NoteReader notes) {
+    this.notes = notes;
     this.readings = readings;
     this.shop = shop;
     this.revocations = revocations;
@@ -66,7 +66,9 @@ final class Elections {
     isUnused = false;
     if (bid.stance().isOfASeeder()) {
       // In no queue, or a busy node would take its seeders for lost, and add to its load.
-      reply.answer(answer(bid, /* rank= */ 0));
+      Answer answer = answerSeeder(bid);
+      store(bid.fingerprint(), bid.cohort(), reply.scope());
+      reply.answer(answer);
       return;
     }
     shop.replica()
@@ -103,14 +105,76 @@ final class Elections {
 
   private Answer answer(Bid bid, int rank) {
     // Nobody would take the code, and every instance seems to lack it.
-    if (!bid.stance().isOfASeeder() && revocations.has(bid.fingerprint())) {
+    if (revocations.has(bid.fingerprint())) {
       return new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS);
     }
-    Contest contest = new Contest(shop.shelf().build(bid.fingerprint()).id(), bid.cohort());
+    Holding build = shop.shelf().build(bid.fingerprint());
+    Contest contest = new Contest(build.id(), bid.cohort());
+    BuildNotes told = notes.status(build, 0, 0).notes();
+    Round stamped = contest.stamped(shop.shelf());
+    Round noted = contest.noted(told);
     Election election = electionOf(contest);
     synchronized (election) {
-      return election.hear(bid, rank, () -> hasCode(contest), shop.nowMs());
+      boolean hadGivenUp = election.hasGivenUp();
+      election.learn(stamped, shop.nowMs());
+      if (noted.number() > election.round().number() && contest.hasCode(shop.shelf())) {
+        election.learn(noted, shop.nowMs());
+      }
+      Answer answer =
+          election.hear(
+              bid,
+              rank,
+              () -> !contest.hasOnlyUnfinishedRuns(told) && contest.hasCode(shop.shelf()),
+              shop.nowMs());
+      if (election.hasGivenUp() && !hadGivenUp) {
+        shop.log()
+            .warn(
+                "{} seeders of {} have died unfinished, so no more will be replaced; retire that build to try again",
+                Losses.MOST_DEATHS,
+                bid.fingerprint());
+      }
+      return answer;
     }
+  }
+
+  /** It reads nothing from the disk. */
+  private Answer answerSeeder(Bid bid) {
+    Election election =
+        electionOf(new Contest(shop.shelf().build(bid.fingerprint()).id(), bid.cohort()));
+    synchronized (election) {
+      return election.hear(bid, /* rank= */ 0, () -> false, shop.nowMs());
+    }
+  }
+
+  /**
+   * Stamps the build with its round, unless the store is as far. Call it when a seeder has spoken
+   * or saved code. An empty build needs no stamp, as nobody takes it for seeded.
+   */
+  void store(Hash fingerprint, String cohort, Scope scope) {
+    Holding build = shop.shelf().build(fingerprint);
+    Contest contest = new Contest(build.id(), cohort);
+    Election election = knownElection(contest);
+    if (election != null && build.entries() > 0) {
+      shop.replica().withReplica(replica -> store(contest, election, scope, replica));
+    }
+  }
+
+  private void store(Contest contest, Election election, Scope scope, Replica replica) {
+    Round stamped = contest.stamped(shop.shelf());
+    long number;
+    synchronized (election) {
+      election.learn(stamped, shop.nowMs());
+      number = election.round().number();
+    }
+    if (number > stamped.number()) {
+      // If that is refused, the seeder's next word brings another try.
+      Stamps.alone(contest.build(), scope, contest.topic(), number)
+          .ifPresent(publish -> replica.publish(publish, answer -> {}));
+    }
+  }
+
+  private synchronized @Nullable Election knownElection(Contest contest) {
+    return elections.get(contest);
   }
 
   private synchronized Election electionOf(Contest contest) {
@@ -119,19 +183,5 @@ final class Elections {
       elections.remove(elections.keySet().iterator().next());
     }
     return election;
-  }
-
-  /** Notes are counted last, so that one which arrives meanwhile is not taken for code. */
-  private boolean hasCode(Contest contest) {
-    AtomicLong entries = new AtomicLong();
-    shop.shelf().forEachRoutine(contest.build, all -> entries.addAndGet(count(all, contest)));
-    for (Note.Kind kind : Note.Kind.values()) {
-      entries.addAndGet(-count(shop.shelf().listings(contest.build, kind.routine()), contest));
-    }
-    return entries.get() > 0;
-  }
-
-  private static int count(List<Listing> listings, Contest contest) {
-    return Collections.frequency(listings.stream().map(Listing::cohort).toList(), contest.cohort);
   }
 }

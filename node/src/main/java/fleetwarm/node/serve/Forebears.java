@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the profiles that a seeder starts from: the latest of its service, and of its cohort if
- * that has any. Any thread may call it.
+ * that has any. Its own build's come first, as they tell it that the build is seeded again. Any
+ * thread may call it.
  */
 final class Forebears {
   private record Candidate(Hash build, Listing profiles) {}
@@ -52,6 +53,7 @@ final class Forebears {
         .flatMap(this::candidatesIn)
         .max(
             Comparator.comparing((Candidate one) -> one.profiles.cohort().equals(heir.cohort()))
+                .thenComparing(one -> one.build.equals(heir.fingerprint()))
                 .thenComparing(one -> one.profiles.hotness() <= nowMs + MOST_AHEAD_MS)
                 .thenComparingLong(one -> one.profiles.hotness()))
         .map(best -> Fetch.byName(shelf, best.build, best.profiles.name()))

@@ -1,12 +1,15 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Hash;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the metrics show beside a node's status.
  *
  * @param packHeapBytes an estimate of the heap that packs, feeds and reports hold
+ * @param services of the followed builds, by their followers' keys
  */
 public record Gauges(
     long packHeapBytes,
@@ -14,4 +17,5 @@ public record Gauges(
     long freeBytes,
     long diskQuotaBytes,
     Fullness fullness,
-    List<Census.Group> followers) {}
+    List<Census.Group> followers,
+    Map<Hash, String> services) {}

@@ -77,7 +77,7 @@ public final class Service {
     hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());
     scrapes = new Readings(shop.workers(), MAX_SCRAPES, shop.log());
     relayed = new Readings(shop.workers(), MAX_FETCHES, shop.log());
-    elections = new Elections(shop, revocations, readings);
+    elections = new Elections(shop, revocations, readings, notes);
     forebears = new Forebears(shop.shelf(), notes);
     warmUp = new WarmUp(shop, usage, channels);
     shop.replica().withReplica(replica -> replica.share(usage));
@@ -273,6 +273,7 @@ public final class Service {
             String cohort = cohortOf(publish);
             channels.of(publish.fingerprint(), cohort).want();
             usage.touch(publish.fingerprint(), cohort); // A use of an empty build is not kept.
+            elections.store(publish.fingerprint(), cohort, reply.scope());
           }
           reply.answer(answer);
         };
@@ -437,6 +438,7 @@ public final class Service {
         room.spool.freeBytes(),
         room.quotas.diskBytes(),
         fullness(Scope.ALL),
-        attendance.groups(shop.nowMs()));
+        attendance.groups(shop.nowMs()),
+        attendance.services());
   }
 }

@@ -4,6 +4,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -41,9 +43,37 @@ final class Stamps {
   /** What a status tells of a build's stamps. */
   static List<Note> orderOf(List<Listing> stamps) {
     return stamps.stream()
-        .filter(stamp -> !stamp.cohort().isEmpty())
+        .filter(Stamps::isOfAMilestone)
         .map(stamp -> new Note(Note.Kind.ORDER, stamp.cohort(), stamp.hotness()))
         .toList();
+  }
+
+  private static boolean isOfAMilestone(Listing stamp) {
+    return Stream.of(Milestone.values()).anyMatch(each -> each.name().equals(stamp.cohort()));
+  }
+
+  /** The publish of a stamp on another topic than a milestone. */
+  static Optional<Publish> alone(BuildId build, Scope scope, String topic, long number) {
+    Note stamp = new Note(Note.Kind.SERVICE, scope.service(), number);
+    List<Entry> entries = List.of(stamp.entry(build.fingerprint(), topic));
+    return namesTheOwner(scope, build.fingerprint())
+        ? Optional.of(
+            new Publish(build.fingerprint(), build.epoch(), entries, List.of(stamp.chunk())))
+        : Optional.empty();
+  }
+
+  /** Gives 0 if the build has no stamp on that topic. */
+  static long highest(Shelf shelf, BuildId build, String topic) {
+    return shelf.listings(build, ROUTINE).stream()
+        .filter(stamp -> stamp.cohort().equals(topic))
+        .mapToLong(Listing::hotness)
+        .max()
+        .orElse(0);
+  }
+
+  /** The fleet key may write to a service's build, but does not tell that service's name. */
+  private static boolean namesTheOwner(Scope scope, Hash fingerprint) {
+    return !scope.service().isEmpty() || Scope.ownerOf(fingerprint).isEmpty();
   }
 
   Publish stamp(Publish publish, Scope scope, Store store) {
@@ -51,7 +81,7 @@ final class Stamps {
     String owner = Scope.ownerOf(fingerprint);
     if (publish.entries().stream().anyMatch(entry -> entry.label().routine().equals(ROUTINE))) {
       throw new MalformedException("only a node says which service owns a build");
-    } else if (publish.entries().isEmpty() || (scope.service().isEmpty() && !owner.isEmpty())) {
+    } else if (publish.entries().isEmpty() || !namesTheOwner(scope, fingerprint)) {
       return publish;
     }
     BuildId build = store.build(fingerprint).id();
@@ -99,7 +129,7 @@ final class Stamps {
     for (Holding build : store.shelf().builds()) {
       if (build.lastSequence() > read && Scope.ownerOf(build.id().fingerprint()).equals(owner)) {
         for (Listing stamp : store.shelf().listings(build.id(), ROUTINE)) {
-          highest = Math.max(highest, stamp.hotness());
+          highest = Math.max(highest, isOfAMilestone(stamp) ? stamp.hotness() : 0);
         }
       }
     }

@@ -163,6 +163,53 @@ class ElectionTest {
   }
 
   @Test
+  void seeders_keepDying_noneIsChosenInTheEndEvenAfterARestart() {
+    SimElection sim = new SimElection(1);
+    sim.start(100, true);
+    while (sim.nowMs < 600 * MINUTE_MS) {
+      sim.run(5_000);
+      sim.hasCode = true;
+      sim.seeders().forEach(seeder -> seeder.isCutOff = true);
+    }
+    assertThat(sim.seeders()).hasSizeBetween(Losses.MOST_DEATHS, Losses.MOST_DEATHS + 2);
+    IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+    sim.run(10 * MINUTE_MS);
+    assertThat(later(sim, 20)).isEmpty();
+    assertThat(sim.seeders()).allMatch(seeder -> seeder.isCutOff);
+  }
+
+  @Test
+  void seeder_diesAfterEachNodeWasCutOffManyTimes_isReplacedAtOnce() {
+    forEachSeed(
+        sim -> {
+          sim.start(2, true);
+          sim.run(5_000);
+          for (int turn = 0; turn < 6 * SimElection.NODES; turn++) {
+            int away = turn % SimElection.NODES;
+            sim.delayMs = node -> node == away ? LOST : 1;
+            sim.run(20_000);
+            sim.delayMs = node -> 1;
+            sim.run(5_000);
+          }
+          sim.seeders().get(0).isCutOff = true;
+          sim.run(Stance.LEASE_MS);
+          assertThat(later(sim, 5)).hasSize(1);
+        });
+  }
+
+  @Test
+  void seeder_ofAnOldAndSmallFleet_isReplacedSoonAfterItsLease() {
+    forEachSeed(
+        sim -> {
+          sim.start(3, true).forEach(instance -> instance.bidder.seeCrowd(3));
+          sim.run(30 * MINUTE_MS);
+          sim.seeders().get(0).isCutOff = true;
+          sim.run(Stance.LEASE_MS + 7_000);
+          assertThat(sim.seeders()).hasSize(3);
+        });
+  }
+
+  @Test
   void start_seededBuild_asksOnceAndTakesCode() {
     SimElection sim = new SimElection(1);
     sim.hasCode = true;

@@ -36,20 +36,20 @@ final class SimElection {
       if (nowMs < bidder.dueMs()) {
         after(Math.min(bidder.dueMs() - nowMs, 20 * LOOK_MS), this::look);
       } else {
-        new Round(this).send();
+        new Asking(this).send();
       }
     }
   }
 
   /** One bid, until its answers are there or its time is up. */
-  private final class Round {
+  private final class Asking {
     private final Instance instance;
     private final Bid bid;
     private final List<Casting> answers = new ArrayList<>();
     private final boolean isForAll;
     private boolean isOver;
 
-    Round(Instance instance) {
+    Asking(Instance instance) {
       this.instance = instance;
       bid = instance.bidder.speak(nowMs);
       isForAll = instance.bidder.isForAll();
@@ -77,7 +77,14 @@ final class SimElection {
         return;
       }
       int rank = Elections.rank(bid, node, Arrays.asList(isInTouch));
+      if (!bid.stance().isOfASeeder()) {
+        nodes[node].learn(Round.of(stamp), nowMs);
+      }
       Casting answer = nodes[node].hear(bid, rank, () -> hasCode, nowMs);
+      if (bid.stance().isOfASeeder() && hasCode) {
+        nodes[node].learn(Round.of(stamp), nowMs);
+        stamp = nodes[node].round().number();
+      }
       travel(node, () -> take(answer));
     }
 
@@ -129,6 +136,7 @@ final class SimElection {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
   private long order;
+  private long stamp;
 
   SimElection(long seed) {
     random = new Random(seed);

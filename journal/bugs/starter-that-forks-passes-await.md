@@ -1,0 +1,11 @@
+# A starter that forks passes `await`
+
+**Found by** a model tester.
+
+**Showed as.** The launched JVM only started the server as a child. `await` passed with none of the server's code.
+
+**Cause.** The JDK's methods, which the agent makes hot, counted as saved code.
+
+**Fix.** A seeder with no hot code of its own and a running child JVM fails, and says why. `ChildJvms` reads the parents in `/proc/*/stat`; a first try with `/proc/self/task/*/children` did not mend the case. A starter whose own code gets hot is not noticed, nor is one that was chosen by `--auto-seed`.
+
+**Test.** `faults/seeding/starter-that-forks-passes-await`
