@@ -111,7 +111,11 @@ final class Allegiance {
         seatsTaken.add(place.member);
       }
     }
-    int count = neighbours.contains(other.cluster()) ? 0 : support(other, current);
+    int count = support(other, current);
+    // A neighbour has all the given places if their name was moved to it.
+    if (neighbours.contains(other.cluster()) && count < places.given().size()) {
+      count = 0;
+    }
     Sender best = best();
     return seatsTaken.size() >= own.roster().majority()
         || (isGone && 2 * count > current.size())

@@ -84,6 +84,7 @@ public final class Bearings {
   synchronized void failed(Place place) {
     if (!place.hasFailed) {
       place.hasFailed = true;
+      places.reconsider(place.address, allegiance.home());
       update();
     }
   }

@@ -19,6 +19,7 @@ final class Places {
   private final List<Address> addresses;
   private final Map<String, Place> byAddress = new HashMap<>();
   private final Map<String, List<Place>> hostsOfName = new HashMap<>();
+  private final Map<String, List<String>> lastLookups = new HashMap<>();
 
   /** The members' names may be short ones, which only their own search domain completes. */
   private final List<String> domains = new ArrayList<>(List.of(""));
@@ -94,6 +95,7 @@ final class Places {
     if (name.placeIn(addresses) < 0) {
       return;
     }
+    lastLookups.put(name.toString(), List.copyOf(literals));
     List<Place> before = hostsOfName.getOrDefault(name.toString(), List.of());
     List<Place> first = new ArrayList<>();
     List<Place> others = new ArrayList<>();
@@ -122,6 +124,14 @@ final class Places {
       hosts.addAll(first);
       hostsOfName.put(
           name.toString(), new ArrayList<>(hosts).subList(0, Math.min(hosts.size(), MOST_HOSTS)));
+    }
+  }
+
+  /** A host's failure may end its stay, or bring in those of the other family. */
+  void reconsider(Address name, @Nullable Sender home) {
+    List<String> literals = lastLookups.get(name.toString());
+    if (literals != null) {
+      resolved(name, literals, home);
     }
   }
 

@@ -35,6 +35,14 @@ final class SideFeed implements Runnable {
   private final Lock turn = new ReentrantLock(/* fair= */ true);
   private final Backoff backoff = new Backoff();
   private long sinceNs;
+
+  /**
+   * A node looks back from when a poll reaches it, so the first may miss the earliest entries. The
+   * second looks back further by this. A full overlap would bring much of the pack again.
+   */
+  private long slackNs;
+
+  private boolean hasPolled;
   private int node;
   private int failures;
   private volatile boolean closed;
@@ -87,8 +95,10 @@ final class SideFeed implements Runnable {
   }
 
   private void poll() throws IOException, InterruptedException {
-    long nextSinceNs = System.nanoTime() - OVERLAP_NS;
-    Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs));
+    long startNs = System.nanoTime();
+    long nextSinceNs = startNs - OVERLAP_NS;
+    Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs - slackNs));
+    slackNs = 0;
     Request request = new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0);
     Race race =
         new Race(links.all(), node, Follower.widthAfter(failures, links), Clock.after(ANSWER_MS));
@@ -98,13 +108,19 @@ final class SideFeed implements Runnable {
     } finally {
       meters.requests.addAndGet(race.asked());
     }
+    long answerNs = System.nanoTime() - startNs;
     node = call.link.index;
     try {
       read(Download.ofAnyLength(call, pace));
       call.release();
       pace.end();
-      // Or a node that does not know its chain would send it all again.
-      sinceNs = nextSinceNs - sinceNs > 0 ? nextSinceNs : sinceNs;
+      if (hasPolled) {
+        // Or a node that does not know its chain would send it all again.
+        sinceNs = nextSinceNs - sinceNs > 0 ? nextSinceNs : sinceNs;
+      } else {
+        hasPolled = true;
+        slackNs = Math.min(2 * answerNs, OVERLAP_NS);
+      }
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
       throw e;
