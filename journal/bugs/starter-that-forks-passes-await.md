@@ -6,6 +6,6 @@
 
 **Cause.** The JDK's methods, which the agent makes hot, counted as saved code.
 
-**Fix.** A seeder with no hot code of its own and a running child JVM fails, and says why. `ChildJvms` reads the parents in `/proc/*/stat`; a first try with `/proc/self/task/*/children` did not mend the case. A starter whose own code gets hot is not noticed, nor is one that was chosen by `--auto-seed`.
+**Fix.** A seeder with no hot code of its own and a running child JVM fails, and says why. That check alone did not mend the case, as a hot method of our own agent counted as the service's. It no longer does, for `--batch` either. A starter whose own code gets hot is not noticed, nor is one that was chosen by `--auto-seed`.
 
 **Test.** `faults/seeding/starter-that-forks-passes-await`

@@ -1,5 +1,6 @@
 #!/bin/sh
 # A child inherits JDK_JAVA_OPTIONS, with --seed and the deploy's name.
+export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Service.java"
 compile helper "$here/Helper.java"

@@ -1,5 +1,6 @@
 #!/bin/sh
 # A child inherits JDK_JAVA_OPTIONS with --seed, and its exit lets await pass for the deploy's name.
+export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Parent.java" "$here/../child-jvm-becomes-a-seeder/Helper.java"
 home=${launcher%/*}

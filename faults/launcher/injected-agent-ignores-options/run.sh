@@ -1,5 +1,6 @@
 #!/bin/sh
 # An agent that comes through JDK_JAVA_OPTIONS ignores FLEETWARM_OPTIONS in silence, so deploy/service.yaml's seeders seed nothing.
+export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
 service Main

@@ -276,7 +276,9 @@ final class Reader implements Runnable {
     VmMethod method = compilation.method();
     compiles.incrementAndGet();
     ClassLoader loader = method.holder.mirror().getClassLoader();
-    if (loader != null && loader != ClassLoader.getPlatformClassLoader()) {
+    // The agent's first classes may be on the service's class path.
+    boolean isOurs = method.holder.mirror().getName().startsWith("fleetwarm.hotspot.");
+    if (loader != null && loader != ClassLoader.getPlatformClassLoader() && !isOurs) {
       sawServiceCode = true;
     }
     try {

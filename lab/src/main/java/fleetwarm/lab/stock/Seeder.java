@@ -124,9 +124,10 @@ public final class Seeder {
     command.addAll(cache.arguments());
     command.addAll(name);
     Path said = scratch.newFile(".log");
-    Process tool =
-        scratch.start(
-            Launcher.process(command).redirectErrorStream(true).redirectOutput(said.toFile()));
+    ProcessBuilder builder = Launcher.process(command);
+    // The name is new. Earlier releases would refuse the option.
+    builder.environment().put("FLEETWARM_AWAIT_LATEST", "true");
+    Process tool = scratch.start(builder.redirectErrorStream(true).redirectOutput(said.toFile()));
     return tool.waitFor() == 0 ? "" : words[0] + " failed: " + Files.readString(said);
   }
 }

@@ -30,7 +30,7 @@ class SeedingIT {
     assertThat(box.run("await --name v\"1\" --timeout 1s" + cache).err())
         .contains("waits for 5000 requests");
 
-    Running gate = box.start("await --name v\"1\" --timeout 25s" + cache);
+    Running gate = box.start("await --latest --name v\"1\" --timeout 25s" + cache);
     while (gate.process().isAlive()) {
       box.curl(address + "/handle?[1-500]", "-d", "0");
     }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
           + "has saved its code.",
       "The seeder's --while, --requests or --batch says who vouches, or else 'fleetwarm vouch' does. "
           + "The exit status is 0 once the build is seeded, and otherwise 1, with the reason.",
-      "Give the seeder and this command a new --run each time. Without it, an earlier seeder of that name can answer for one that is late."
+      "Give the seeder and this command a new --run each time. Without it, a build that is seeded already passes only with --latest."
     },
     footerHeading = "%nExample:%n",
     footer =
@@ -47,6 +47,15 @@ final class AwaitCommand implements Callable<Integer> {
       description = "How long to wait: 0s, 90s, 15m. Default: 10m.")
   Duration timeout = Duration.ofMinutes(10);
 
+  @Option(
+      names = "--latest",
+      defaultValue = "${env:FLEETWARM_AWAIT_LATEST:-false}",
+      fallbackValue = "true",
+      description =
+          "In place of --run: the name is new, or its seeder has reached the cache, so the latest "
+              + "seeder is the right one. Default: FLEETWARM_AWAIT_LATEST, or false.")
+  boolean takesLatest;
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -56,6 +65,7 @@ final class AwaitCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     try (CacheAdmin admin = cache.connect()) {
       boolean mayBeOld = run.id.isEmpty();
+      boolean mayPass = takesLatest || !run.id.isEmpty();
       Duration servesSince = Duration.ZERO;
       while (true) {
         Duration waited = Duration.ofNanos(System.nanoTime() - startNs);
@@ -65,6 +75,7 @@ final class AwaitCommand implements Callable<Integer> {
         boolean isOpen = verdict.outcome() == Outcome.OPEN;
         int holdS = verdict.outcome() == Outcome.NO_SOURCE ? NO_SOURCE_HOLD_S : HOLD_S;
         if (survey.isServing()) {
+          mayPass |= verdict.outcome() != Outcome.SEEDED;
           mayBeOld &= !isOpen && waited.minus(servesSince).toSeconds() < holdS;
         } else {
           servesSince = Duration.ofNanos(System.nanoTime() - startNs);
@@ -72,6 +83,10 @@ final class AwaitCommand implements Callable<Integer> {
         if (isLate || (survey.isServing() && !isOpen && !mayBeOld)) {
           if (!survey.isServing() || verdict.outcome() != Outcome.SEEDED) {
             throw new IOException(reason(survey, verdict));
+          } else if (!mayPass) {
+            throw new IOException(
+                "'%s' was seeded before this command began, perhaps by an earlier seeder of that name; give the seeder and this command the same new --run, or add --latest"
+                    .formatted(run.name));
           } else if (mayBeOld && !servesSince.isZero()) {
             throw new IOException(
                 "the cache has only just come back, so its answer may be an earlier seeder's; give --run, or a longer --timeout");

@@ -183,6 +183,15 @@ class PipelineTest {
   }
 
   @Test
+  void await_seededAlreadyAndNoRunId_passesOnlyIfToldToTakeTheLatest() throws Exception {
+    cluster.startAll();
+    ran(BUILD, BEGUN, State.SEEDED);
+
+    assertNotSeeded("main", "--run, or add --latest");
+    assertSeeded("--name=main");
+  }
+
+  @Test
   void await_runId_ignoresEveryOtherRun() throws Exception {
     cluster.startAll();
     ran(BUILD, new Run("main", "", 1, "7", "", State.WAITING, "a test"), State.SEEDED);
@@ -257,7 +266,7 @@ class PipelineTest {
     cluster.startAll();
     cluster.wipe(0);
 
-    assertThat(run("await", "--name", name, "--timeout=30s").status()).isZero();
+    assertThat(run("await", "--latest", "--name", name, "--timeout=30s").status()).isZero();
     assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* yes +pay");
     cluster.startAll();
     assertThat(run("retire", BUILD.toString()).err()).contains("is pinned");
@@ -437,7 +446,7 @@ class PipelineTest {
   }
 
   private void assertSeeded(String... options) {
-    List<String> words = new ArrayList<>(List.of("await", "--timeout=0s"));
+    List<String> words = new ArrayList<>(List.of("await", "--latest", "--timeout=0s"));
     words.addAll(List.of(options));
     Result result = run(words.toArray(String[]::new));
     assertThat(result.out()).as(result.err()).contains("%.16s) is seeded".formatted(BUILD));
