@@ -8,6 +8,6 @@
 
 **Fix.** Agents get their last events before any thread is suspended. [The design](../a-seeders-exit.md) has more.
 
-**Cost.** An agent does not see the seeder's last work, or the end of the thread that exits.
+**Cost.** An agent does not see the seeder's last work.
 
 **Test.** `faults/seeder/agents-lock-hangs-the-seeders-exit`.

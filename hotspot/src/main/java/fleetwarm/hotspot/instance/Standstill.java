@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Suspension;
 
 /**
@@ -15,6 +16,8 @@ final class Standstill {
 
   /** For so many looks a thread of ours may wait for a lock, which a suspended one may hold. */
   private static final int MOST_BLOCKED_LOOKS = 100;
+
+  private static final long FIELDS = Raw.UNSAFE.objectFieldOffset(Thread.class, "holder");
 
   private final OwnThreads own;
   private final long nap = Native.function("usleep");
@@ -50,7 +53,7 @@ final class Standstill {
     // From the end, so that a thread which leaves the list makes us miss no other.
     for (int index = Suspension.countThreads() - 1; index >= 0; index--) {
       Thread thread = Suspension.thread(index);
-      if (thread != null && thread.getThreadGroup() == own) {
+      if (thread != null && isIn(own, thread)) {
         isOneOfOursBlocked |= thread.getState() == Thread.State.BLOCKED;
       } else if (thread != null && thread != dispatcher && suspends) {
         ran |= Suspension.suspend(thread, cleaning);
@@ -59,13 +62,16 @@ final class Standstill {
     return ran;
   }
 
+  /** A native thread is listed while it attaches, before it can be asked for its group. */
+  private static boolean isIn(ThreadGroup group, Thread thread) {
+    return Raw.UNSAFE.getReference(thread, FIELDS) != null && thread.getThreadGroup() == group;
+  }
+
   /** A signal shortens the wait. Under -Xrs there is none, and this gives the caller. */
   private static Thread signalDispatcher(ThreadGroup root) {
     for (int index = Suspension.countThreads() - 1; index >= 0; index--) {
       Thread thread = Suspension.thread(index);
-      if (thread != null
-          && thread.getThreadGroup() == root
-          && thread.getName().equals("Signal Dispatcher")) {
+      if (thread != null && isIn(root, thread) && "Signal Dispatcher".equals(thread.getName())) {
         return thread;
       }
     }

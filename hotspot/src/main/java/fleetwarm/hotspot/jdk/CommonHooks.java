@@ -133,6 +133,8 @@ public class CommonHooks {
   public static final String CLASS_DEFINITION =
       "_ZL23jvm_define_class_commonPKcP8_jobjectPKaiS2_S0_P10JavaThread"
           + " JVM_DefineClassWithSource";
+  public static final String END_OF_EXITING_THREAD =
+      "_ZN11JvmtiExport15post_thread_endEP10JavaThread" + " _Z11before_exitP10JavaThreadb";
   public static final String DEATH_OF_THE_VM =
       "_ZN11JvmtiExport13post_vm_deathEv" + " _Z11before_exitP10JavaThreadb";
   public static final String END_OF_AGENTS =

@@ -11,11 +11,12 @@ public final class Agents {
   /** Makes those calls now, and not at the halt. Only the thread that exits may, and only once. */
   public static void dismiss() {
     VmProcedure vm = new VmProcedure();
+    vm.code.call(Detours.callee(Hook.END_OF_EXITING_THREAD), vm.thread);
     vm.code.call(Detours.callee(Hook.DEATH_OF_THE_VM));
     vm.code.call(Detours.callee(Hook.END_OF_AGENTS));
-    long both = vm.finish();
-    // After the first no agent has any event on, so only the second must not be repeated.
+    long calls = vm.finish();
+    // After its death the VM sends no event, so only the last must not be repeated.
     new Detours().leaveOut(Hook.END_OF_AGENTS);
-    Native.run(both, null, null, 0, 0);
+    Native.run(calls, null, null, 0, 0);
   }
 }
