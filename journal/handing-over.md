@@ -107,7 +107,7 @@ where warm plain `java` serves 10,000.
 | --- | --- |
 | Put the shared code back | Not built. The VM has dropped it, and its entry may be freed. |
 | Hand over nothing that calls other code | Not built. It would leave almost nothing. |
-| **A deep thread waits for C2** | Chosen. C1's code reports every 1,024 calls, which is also what a profile needs. `handover/Descents` holds the thread there, for 10 s at most. |
+| **A deep thread waits for C2** | Chosen. C1's code reports every 1,024 calls, which is also what a profile needs. `install/Descents` holds the thread there, for 10 s at most. |
 
 So a hand-over adds at most a 16th of the stack and 1,024 levels of C1's frames, once for each method. A doubled stack has that to spare for up to 900 bytes a level. Under plain `java` the same method runs in C1's
 frames for at least 5,000 calls, on half the stack and with no such bound. The difference is when: early there, and at any time here.

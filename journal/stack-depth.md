@@ -44,7 +44,7 @@ makes up for a part of it.
 | **A list in each piece of shared code** | Chosen. It lies in a block that the VM frees with the code. A hook walks the code cache, which also finds code that only old frames still run. |
 
 An entry names each class from which it folded a static, and an install adds the classes whose instructions the code has. `faults/claims/tripwire-misses-inlined-code` breaks both kinds
-through an inlined method of another class. A recursion within the discarded code still goes on in the interpreter, as [after a first trap](bugs/first-trap-overflows-a-recursion.md).
+through an inlined method of another class. A deep recursion within the discarded code waits for C2, as [after a first trap](bugs/first-trap-overflows-a-recursion.md).
 
 ## Doubled stacks
 

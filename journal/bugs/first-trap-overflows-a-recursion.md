@@ -1,4 +1,4 @@
-# Code that is dropped at the top of a deep recursion overflows the stack (open)
+# Code that is dropped at the top of a deep recursion overflows the stack
 
 **Found by** a model developer, while fixing [the recursion through two methods](mutual-recursion-overflows-after-reinstall.md).
 
@@ -12,6 +12,6 @@
   It also takes the cached code from `reinstalled-code-overflows-the-stack`, which demands it.
 - `BackgroundCompilation` was turned off for the method, so that the descent waited for C1. The service's threads then wait for each of that method's compiles, C2's too, and to cover cycles that would be all methods'.
 
-**What is left to try.** To have C1 compile each method beside its shared code, and a hook put that in when the VM drops the other. That costs each start all of C1's work.
+**Fix.** Only a thread that is deep in its stack waits, as after [any other drop](dropped-code-overflows-a-recursion.md).
 
-**Test.** `faults/stack/first-trap-overflows-a-recursion`, which is expected to fail.
+**Test.** `faults/stack/first-trap-overflows-a-recursion`.

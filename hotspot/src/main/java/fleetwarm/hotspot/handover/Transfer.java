@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.handover;
 
+import fleetwarm.hotspot.install.Descents;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.LongMap;
@@ -19,6 +20,12 @@ final class Transfer {
   static final long NEVER = Long.MAX_VALUE;
 
   private static final int WITH_PROFILE = 3;
+
+  /**
+   * The most methods of one recursion that go together. Their frames take under a thousandth of a
+   * usual stack.
+   */
+  private static final int LONGEST_CYCLE = 6;
 
   /** What profiling and both compilers take for a method, and for each byte of its bytecode. */
   private static final long METHOD_NS = 500_000;
@@ -109,8 +116,8 @@ final class Transfer {
     }
     // A deep thread would have to wait for C2, so a cycle goes only if it is known to be slow.
     int cycle = Recursions.longestAmong(members);
-    return (cycle == 0 || (cycle <= Descents.LONGEST_CYCLE && isHandicapped(group, vm)))
-            && Descents.areGuarded()
+    return (cycle == 0 || (cycle <= LONGEST_CYCLE && isHandicapped(group, vm)))
+            && Descents.allowHandOvers()
         ? costNs
         : NEVER;
   }
@@ -129,7 +136,7 @@ final class Transfer {
       boolean isServed = shared.serves(method.id());
       first = code == group.getFirst() ? method.id() : first;
       methods += isServed ? 1 : 0;
-      Descents.guard(method);
+      Descents.guardHandOver(method);
       shared.release(method);
       if (group.contains(code)) {
         heads.add(method.id());

@@ -95,6 +95,7 @@ public final class Installation {
         return new Result(Outcome.FORBIDDEN, 0);
       }
       keepLiterals(image, world, found);
+      Descents.guard(image, method, found);
       Plan.write(plan, image, found, world.vm.redefinitions(), yields);
       Raw.UNSAFE.putLong(
           null, plan + Plan.HEAP, isCold ? COLD_HEAP : Unpublished.CODE_HEAP_NOT_PROFILED);

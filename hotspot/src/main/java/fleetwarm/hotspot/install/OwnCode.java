@@ -1,13 +1,12 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.jdk.Description.Hook;
-import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Reports;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmCompilers;
 
@@ -53,7 +52,6 @@ public final class OwnCode {
     if (!hasC1()) {
       return;
     }
-    long original = Detours.callee(Hook.COUNTER_OVERFLOW);
     Procedure p = new Procedure();
     Label usual = p.label();
     Word method = p.load(p.argument(0), 0);
@@ -66,8 +64,8 @@ public final class OwnCode {
     VmCompilers.request(p, p.argument(0), Word.of(WITHOUT_PROFILE), p.argument(6));
     p.give(Word.ZERO);
     p.mark(usual);
-    p.passTo(original);
-    new Detours().redirect(Hook.COUNTER_OVERFLOW, p.finish());
+    p.passTo(Reports.OF_INTERPRETER.next());
+    Reports.OF_INTERPRETER.add(p.finish());
   }
 
   private static void jumpUnlessOwn(Procedure p, Word method, Label target) {

@@ -62,6 +62,7 @@ public final class Tripwires {
       Tripwires wires = new Tripwires();
       wires.watchResolution();
       NarrowThreads.watch(wires.detours, wires.discard);
+      Descents.watch();
       watchesResolution = true;
     }
   }

@@ -12,7 +12,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.VmProfile;
-import fleetwarm.hotspot.vm.C1Reports;
+import fleetwarm.hotspot.vm.Reports;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;
 
@@ -58,7 +58,7 @@ final class FullProfiles {
     if (held && !isHooked) {
       isHooked = true;
       try {
-        C1Reports.add(hearingReports());
+        Reports.OF_C1.add(hearingReports());
       } catch (UnsupportedJvm builtOtherwise) {
         // It only serves more slowly.
       }
@@ -120,7 +120,7 @@ final class FullProfiles {
     p.mark(done);
     p.give(Word.ZERO);
     p.mark(usual);
-    p.passTo(C1Reports.next());
+    p.passTo(Reports.OF_C1.next());
     return p.finish();
   }
 

@@ -1,0 +1,158 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Reports;
+import fleetwarm.hotspot.vm.Stacks;
+import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmProcedure;
+
+/**
+ * Keeps a deep recursion within its stack once its shared code is gone. Plain {@code java} may long
+ * have had C2's code for it, and the frames of the interpreter and of C1 can be ten times as large.
+ * So a thread that reports such a method from deep in its stack waits for this JVM's C2.
+ */
+public final class Descents {
+  // Spare bits among a method's flags, below those of a seeder's marks.
+  private static final int WAS_SHARED = 1 << 27;
+  private static final int HANDED_OVER = 1 << 26;
+  private static final int HAD_LARGE_FRAME = 1 << 25;
+
+  /** A thread is deep in its stack if it uses more than one part in 2 to this power. */
+  private static final int DEEP_SHIFT = 2;
+
+  /**
+   * The same after a hand-over. At most a thousand more levels then get C1's frames, and the second
+   * half of a doubled stack holds those.
+   */
+  private static final int DEEP_SHIFT_AFTER_HAND_OVER = 4;
+
+  private static final int WAIT_US = 1000;
+
+  /** The compilers may have been stopped. Nobody waits for that method again. */
+  private static final int MOST_WAITS = 10_000;
+
+  private static boolean wereTried;
+  private static boolean areWatched;
+
+  private Descents() {}
+
+  /** For good. A JVM that is built otherwise hands nothing over. */
+  static synchronized void watch() {
+    if (wereTried) {
+      return;
+    }
+    wereTried = true;
+    try {
+      Reports.OF_INTERPRETER.add(hearing(Reports.OF_INTERPRETER));
+      Reports.OF_C1.add(hearing(Reports.OF_C1));
+      areWatched = true;
+    } catch (UnsupportedJvm builtOtherwise) {
+      // A hook that is in place does no harm.
+    }
+  }
+
+  /** Without this, any method may turn out to be part of a recursion that no longer fits. */
+  public static synchronized boolean allowHandOvers() {
+    return areWatched && Stacks.areDoubled();
+  }
+
+  /** Call it before the method gets C1's code. */
+  public static void guardHandOver(VmMethod method) {
+    method.addFlags(WAS_SHARED | HANDED_OVER);
+  }
+
+  /** Call it before the code goes in, with the image's symbols. */
+  static void guard(Image image, VmMethod owner, Object[] symbols) {
+    int flags = WAS_SHARED;
+    for (byte form : image.forms()) {
+      flags |= form == Image.LARGE_FRAME ? HAD_LARGE_FRAME : 0;
+    }
+    owner.addFlags(flags);
+    for (int i = 0; i < symbols.length; i++) {
+      if (image.forms()[i] == Image.INLINED
+          && symbols[i] instanceof VmMethod inlined
+          && !inlined.hasFlags(WAS_SHARED)) {
+        inlined.addFlags(flags);
+      }
+    }
+    // Its own code tells more about a method than the code that has inlined it.
+    owner.removeFlags(HAD_LARGE_FRAME & ~flags);
+  }
+
+  private static long hearing(Reports reports) {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Word handle = p.argument(0);
+    Word method = p.load(handle, 0);
+    Word thread = p.argument(6);
+    p.jumpIfZero(flagOf(p, method, WAS_SHARED), usual);
+    jumpIfShallow(p, method, thread, usual);
+    jumpIfC2MayNotFit(p, method, usual);
+
+    Word waits = p.variable(Word.of(MOST_WAITS));
+    Label tooLong = p.label();
+    // The VM ignores the first request if the method is waiting for C1.
+    awaitC2(p, handle, thread, waits, tooLong);
+    awaitC2(p, handle, thread, waits, tooLong);
+    p.jumpIf(waits, Test.EQUAL, Word.of(MOST_WAITS), usual);
+    // If the VM heard this report now, it could have C1's code displace C2's.
+    p.give(Word.ZERO);
+
+    p.mark(tooLong);
+    p.setBits(method, VmMethod.FLAGS, WAS_SHARED, false);
+    p.mark(usual);
+    p.passTo(reports.next());
+    return p.finish();
+  }
+
+  private static void jumpIfShallow(Procedure p, Word method, Word thread, Label shallow) {
+    Label deep = p.label();
+    Word base = p.load(thread, VmTables.offset("JavaThread::_stack_base"));
+    Word size = p.load(thread, VmTables.offset("JavaThread::_stack_size"));
+    Word used = p.subtract(base, p.buffer(0));
+    p.jumpIf(used, Test.NOT_BELOW, p.shift(size, -DEEP_SHIFT), deep);
+    p.jumpIfZero(flagOf(p, method, HANDED_OVER), shallow);
+    p.jumpIf(used, Test.BELOW, p.shift(size, -DEEP_SHIFT_AFTER_HAND_OVER), shallow);
+    p.mark(deep);
+  }
+
+  /** Code with a large frame is dropped for a thread's sake that C2's might overflow as well. */
+  private static void jumpIfC2MayNotFit(Procedure p, Word method, Label target) {
+    Label fits = p.label();
+    long areWide = Native.ownFunction("has_wide_stacks");
+    if (areWide != 0) {
+      p.jumpUnlessZero(p.call(areWide), fits);
+    }
+    p.jumpUnlessZero(flagOf(p, method, HANDED_OVER), fits);
+    p.jumpUnlessZero(flagOf(p, method, HAD_LARGE_FRAME), target);
+    p.mark(fits);
+  }
+
+  private static void awaitC2(Procedure p, Word handle, Word thread, Word waits, Label tooLong) {
+    Label done = p.label();
+    VmCompilers.request(p, handle, Word.of(Header.TOP_LEVEL), thread);
+    Label again = p.here();
+    p.jumpIfZero(flagOf(p, p.load(handle, 0), Unpublished.METHOD_QUEUED), done);
+    VmProcedure.leaveVm(p, thread);
+    p.call(Native.function("usleep"), Word.of(WAIT_US));
+    VmProcedure.enterVm(p, thread);
+    p.set(waits, p.add(waits, -1));
+    p.jumpUnlessZero(waits, again);
+    p.jump(tooLong);
+    p.mark(done);
+  }
+
+  private static Word flagOf(Procedure p, Word method, int flag) {
+    return p.and(p.load(method, VmMethod.FLAGS, 4), flag);
+  }
+}
