@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Code implements Roots {
   private final Launch launch;
   private final @Nullable Coverage coverage;
+  private final Deletions deletions;
   private final ByteWriter digests = new ByteWriter();
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
@@ -35,6 +36,7 @@ final class Code implements Roots {
   Code(Launch launch, @Nullable Coverage coverage) {
     this.launch = launch;
     this.coverage = coverage;
+    deletions = new Deletions(launch);
   }
 
   /** Leaves so many of the next entries open for good. */
@@ -46,9 +48,9 @@ final class Code implements Roots {
     return Hash.of(digests.toByteArray());
   }
 
-  /** Code that is newer than the JVM, and so may not be what it runs; or null. */
+  /** Code that is newer than the JVM, or that it has loaded and that has gone since; or null. */
   @Nullable File changedFile() {
-    return changed;
+    return changed != null ? changed : deletions.find();
   }
 
   /** A root counts again in each of its uses. */
@@ -114,6 +116,9 @@ final class Code implements Roots {
       noteIfNew(folder, inode);
     }
     noteNewLinkTo(named);
+    if (!named.exists()) {
+      deletions.noteAbsent(named);
+    }
     addAsNamed(named, /* onClassPath= */ true);
   }
 
@@ -239,6 +244,11 @@ final class Code implements Roots {
     public void passed(File step, Inode inode) {
       noteIfNew(step, inode);
     }
+
+    @Override
+    public void listed(File folder) {
+      deletions.noteFolder(Inode.of(folder), /* countsArchives= */ false);
+    }
   }
 
   private final class AllCode implements Tree.Reader {
@@ -280,6 +290,11 @@ final class Code implements Roots {
     @Override
     public void passed(File step, Inode inode) {
       noteIfNew(step, inode);
+    }
+
+    @Override
+    public void listed(File folder) {
+      deletions.noteFolder(Inode.of(folder), /* countsArchives= */ true);
     }
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * has not declared them. Two builds may differ in just such a <em>stray</em>.
  */
 public final class Strays {
-  private static final int MOST_FOLDERS = 1000;
+  private static final int MOST_PLACES = 1000;
   private static final String SOURCE = ".java";
 
   private final Coverage coverage;
@@ -21,6 +21,9 @@ public final class Strays {
    * location of another, and a container may delete its copies before the next look.
    */
   private final Set<File> folders = new HashSet<>();
+
+  /** The archives that were covered at some look. */
+  private final Set<File> archives = new HashSet<>();
 
   public Strays(Coverage coverage) {
     this.coverage = coverage;
@@ -50,13 +53,14 @@ public final class Strays {
     if (coverage.launch.declared.allows(file)) {
       return null;
     } else if (isCovered(file)) {
-      if (folders.size() < MOST_FOLDERS) {
-        folders.add(root);
+      remember(folders, root);
+      if (Archive.isArchive(file.getName())) {
+        remember(archives, file);
       }
       return null;
     }
     Inode inode = Inode.of(file);
-    if (inode == null && folders.contains(root)) {
+    if (inode == null && folders.contains(root) && mayHaveBeenCovered(file)) {
       return null;
     }
     String otherwise = "declare it with --plugin-path or --not-code";
@@ -71,6 +75,28 @@ public final class Strays {
           + (". Add --code for the archive that it came from, or " + otherwise);
     }
     return "add --code " + root + ", or " + otherwise;
+  }
+
+  /** An archive that has gone before the first look is known only by its name. */
+  private boolean mayHaveBeenCovered(File gone) {
+    if (!Archive.isArchive(gone.getName()) || archives.contains(gone)) {
+      return true;
+    }
+    try {
+      if (!coverage.hasArchiveNamed(gone.getName())) {
+        return false;
+      }
+    } catch (IOException e) {
+      return false;
+    }
+    remember(archives, gone);
+    return true;
+  }
+
+  private static void remember(Set<File> places, File place) {
+    if (places.size() < MOST_PLACES) {
+      places.add(place);
+    }
   }
 
   /** The archive beside a folder on the way, unless a root holds it already; or null. */

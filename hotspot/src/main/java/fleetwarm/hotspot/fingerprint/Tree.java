@@ -32,6 +32,9 @@ final class Tree {
 
     /** Hears of each link and folder that leads to code. */
     void passed(File step, Inode inode);
+
+    /** Hears of each folder once it has been read, whether it has code or not. */
+    default void listed(File folder) {}
   }
 
   /** The root, or a way to a folder that may have been walked under another name. */
@@ -130,6 +133,7 @@ final class Tree {
         }
       }
     }
+    reader.listed(folder);
     return hasCode;
   }
 

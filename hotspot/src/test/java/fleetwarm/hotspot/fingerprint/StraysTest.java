@@ -56,6 +56,19 @@ class StraysTest extends Builds {
   }
 
   @Test
+  void jarThatIsGoneAtTheFirstLook_passesOnlyByARootsName() throws IOException {
+    jar("shop.war", "WEB-INF/lib/a.jar", "one", "WEB-INF/lib/lib-b.jar", "two");
+    Strays strays = strays("--code=DIR/shop.war");
+    write("tmp/renamed.jar", "one");
+    assertThat(advice(strays, "file:DIR/tmp/renamed.jar")).isNull();
+    Files.delete(folder.resolve("tmp/renamed.jar"));
+
+    assertThat(advice(strays, "file:DIR/tmp/renamed.jar")).isNull();
+    assertThat(advice(strays, "file:DIR/tmp/lib-b.jar")).isNull();
+    assertThat(advice(strays, "file:DIR/tmp/b.jar")).contains("no longer holds it");
+  }
+
+  @Test
   void jarWrittenIntoARootAfterItWasHashed_isAStray() throws Exception {
     jar("lib/a.jar", "A.class", "one");
     startNow();
