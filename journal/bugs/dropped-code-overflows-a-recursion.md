@@ -10,7 +10,9 @@
 
 **What failed.** Having C1's code displace the shared code before a revoke. C2 soon compiled the method from a profile that lacked a branch, and the trap sent the recursion into the interpreter. It also covered no other kind of drop.
 
-**Cost.** A few instructions for each report, and a flag for each method of an install. A deep thread waits for a compile, which has only a short profile. None of this was timed.
+The wait alone still let the case fail now and then. C1 inlines a method into itself, and both calls share a counter. In every second descent each 1,024th call is then the inlined one, which does not report. So the first install lowers `Tier23InlineeNotifyFreqLog` to the value for other calls.
+
+**Cost.** A report for each thousandth inlined call in C1's code, a few instructions for each report, and a flag for each method of an install. A deep thread waits for a compile, which has only a short profile. None of this was timed.
 
 **Left.** A thousand levels of C1's frames must fit the stack. While a seeder keeps a method with a full profile from C2, `Descents` does not hear that method's reports.
 

@@ -13,6 +13,7 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Reports;
 import fleetwarm.hotspot.vm.Stacks;
 import fleetwarm.hotspot.vm.VmCompilers;
+import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -43,6 +44,7 @@ public final class Descents {
 
   private static boolean wereTried;
   private static boolean areWatched;
+  private static boolean hearsInlinedCalls;
 
   private Descents() {}
 
@@ -73,6 +75,7 @@ public final class Descents {
 
   /** Call it before the code goes in, with the image's symbols. */
   static void guard(Image image, VmMethod owner, Object[] symbols) {
+    hearInlinedCalls();
     int flags = WAS_SHARED;
     for (byte form : image.forms()) {
       flags |= form == Image.LARGE_FRAME ? HAD_LARGE_FRAME : 0;
@@ -87,6 +90,17 @@ public final class Descents {
     }
     // Its own code tells more about a method than the code that has inlined it.
     owner.removeFlags(HAD_LARGE_FRAME & ~flags);
+  }
+
+  /**
+   * C1 inlines a recursion into itself, and an inlined call reports only each millionth time. Both
+   * calls share a counter, so every second descent would never report.
+   */
+  private static synchronized void hearInlinedCalls() {
+    if (!hearsInlinedCalls) {
+      VmFlags.setUnlessGiven("Tier23InlineeNotifyFreqLog", VmFlags.get("Tier3InvokeNotifyFreqLog"));
+    }
+    hearsInlinedCalls = true;
   }
 
   private static long hearing(Reports reports) {

@@ -54,7 +54,7 @@ final class Thresholds {
   static void profileFromTheFirstCall() {
     long[] values = {0, 0, ANY_BACKLOG, ANY_BACKLOG};
     for (int i = 0; i < values.length; i++) {
-      setUnlessGiven(OF_PROFILES[i], values[i]);
+      VmFlags.setUnlessGiven(OF_PROFILES[i], values[i]);
     }
   }
 
@@ -66,7 +66,7 @@ final class Thresholds {
 
   /** With a whole profile, a receiver is worth a test of its own long before it has 90%. */
   static void trustReceivers() {
-    setUnlessGiven("TypeProfileMajorReceiverPercent", MAJOR_PERCENT);
+    VmFlags.setUnlessGiven("TypeProfileMajorReceiverPercent", MAJOR_PERCENT);
   }
 
   /** It allocates nothing, so that a full heap cannot keep C2 held. */
@@ -98,12 +98,6 @@ final class Thresholds {
       for (int i = 0; i < addresses.length; i++) {
         Raw.UNSAFE.putLongVolatile(null, addresses[i], values[i]);
       }
-    }
-  }
-
-  private static void setUnlessGiven(String flag, long value) {
-    if (!VmFlags.isGiven(flag)) {
-      VmFlags.set(flag, value);
     }
   }
 }

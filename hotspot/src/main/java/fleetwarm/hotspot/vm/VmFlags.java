@@ -62,6 +62,12 @@ public final class VmFlags {
     }
   }
 
+  public static void setUnlessGiven(String name, long value) {
+    if (!isGiven(name)) {
+      set(name, value);
+    }
+  }
+
   /** Whoever asks for a flag of 64 bits by its name gets this value. The VM keeps its own. */
   public static void showAs(String name, long value) {
     long copy = Raw.allocate(Long.BYTES);
