@@ -10,7 +10,7 @@
 
 **What failed.** Having C1's code displace the shared code before a revoke. C2 soon compiled the method from a profile that lacked a branch, and the trap sent the recursion into the interpreter. It also covered no other kind of drop.
 
-The wait alone still let the case fail now and then. C1 inlines a method into itself, and both calls share a counter. In every second descent each 1,024th call is then the inlined one, which does not report. So the first install lowers `Tier23InlineeNotifyFreqLog` to the value for other calls.
+The wait alone still let the case fail now and then. C1 inlines a method into itself, and both calls share a counter. In every second descent each 1,024th call is then the inlined one, which does not report. So the first install lowers `Tier23InlineeNotifyFreqLog` to the value for other calls. A faster form of the case overflowed in 3 of 15 revokes without that, and in none of 36 with it.
 
 **Cost.** A report for each thousandth inlined call in C1's code, a few instructions for each report, and a flag for each method of an install. A deep thread waits for a compile, which has only a short profile. None of this was timed.
 

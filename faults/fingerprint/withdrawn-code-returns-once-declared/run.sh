@@ -1,6 +1,6 @@
 #!/bin/sh
 # A running instance keeps code that a seeder has withdrawn, await passes for that build, or declaring the plugin leaves it cold.
-# shellcheck disable=SC2317
+# shellcheck disable=SC2094,SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 cat >Host.java <<'END'
