@@ -33,14 +33,18 @@ final class BackgroundFailure extends AbstractEventListener {
 
   /**
    * RocksDB's Java library tells no listener of a failed write of a flush or a manifest, as it
-   * lacks those reasons. So the store's own count is asked. RocksDB tries again each second, so a
-   * failure that a full disk has hidden still shows once there is room.
+   * lacks those reasons. So the store's own count is asked. {@link Flusher} tries again once there
+   * is room, so a failure that a full disk has hidden still shows.
    */
   void ask(RocksDB db, Headroom headroom) throws RocksDBException {
-    long errors = db.getLongProperty("rocksdb.background-errors");
+    long errors = countIn(db);
     if (errors > excused.getAndAccumulate(errors, Math::max) && headroom.hasRoomToFlush()) {
       note(new RocksDBException("a table or a manifest could not be written; store/LOG says why"));
     }
+  }
+
+  static long countIn(RocksDB db) throws RocksDBException {
+    return db.getLongProperty("rocksdb.background-errors");
   }
 
   void note(RocksDBException failure) {

@@ -100,6 +100,15 @@ final class Inventory {
       return new Flaw("CURRENT does not name " + manifest.name(), true);
     }
     Records.check(store.resolve(manifest.name()), 0, manifest.bytes());
+    return findLostTable(manifest);
+  }
+
+  /** Looks only at the tables, for a caller that knows of a flaw in the other files. */
+  @Nullable Flaw findLostTable() throws RocksDBException {
+    return findLostTable(manifest());
+  }
+
+  private @Nullable Flaw findLostTable(Manifest manifest) {
     if (!manifest.equals(listed)) {
       listed = manifest;
       tableBytes.clear();

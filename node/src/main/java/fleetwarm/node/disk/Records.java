@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  * Each has a checksum, a length, a type and its bytes, and lies within one block.
  */
 final class Records {
-  private static final int BLOCK_BYTES = 32 << 10;
+  static final int BLOCK_BYTES = 32 << 10;
   private static final int HEADER_BYTES = 7;
   private static final int CHECKSUM_ROTATION = 15;
   private static final int CHECKSUM_OFFSET = 0xA282EAD8;

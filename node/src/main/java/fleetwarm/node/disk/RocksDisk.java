@@ -12,9 +12,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -34,6 +34,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private static final long TENDING_INTERVAL_NS = 250_000_000;
   private static final long RECLAIM_RETRY_NS = 2_000_000_000;
+  private static final long FLUSH_POLL_NS = 2_000_000;
   private static final byte[] NO_ROOM = new byte[0];
 
   private final DataFolder folder;
@@ -45,6 +46,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Scrubber scrubber;
   private final Reclaimer reclaimer;
   private final Headroom headroom;
+  private final Flusher flusher;
   private final CommitMark mark;
   private final Inventory inventory;
   private final Waits waits;
@@ -111,6 +113,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       db = opened.db();
       scrubber = opened.scrubber();
       headroom = new Headroom(db, tuning.options, ballast, spares);
+      flusher = new Flusher(db, headroom);
       mark = new CommitMark(db, folder.store());
       lockKey = DataFolder.keyOf(folder.store().resolve("LOCK"));
       inventory = new Inventory(db, folder.store());
@@ -171,7 +174,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
     RocksDB db = open(options);
     try {
-      Scrubber scrubber = new Scrubber(db, options, folder.store(), waits);
+      Scrubber scrubber = new Scrubber(db, tuning.uncached, folder.store(), waits);
       scrubber.readAtStart(scrubMs);
       waits.begin();
       CommitMark.check(db, folder.store());
@@ -399,23 +402,35 @@ public final class RocksDisk implements Disk, AutoCloseable {
       flush();
       flaw = inventory.findFlaw(/* hasWritten= */ false);
     }
+    note(flaw);
+    if (lacksFiles) {
+      return; // To stop would close tables that may have no other copy.
+    } else if (failed != null) {
+      throw failure("upkeep of the store failed", failed);
+    }
+    flusher.retry();
+  }
+
+  private void note(Inventory.@Nullable Flaw flaw) {
     if (flaw != null && !lacksFiles) {
       log.accept("the next start would set the store aside: " + flaw.words());
     }
     lacksFiles = flaw != null;
-    // To stop would close tables that may have no other copy.
-    if (failed != null && !lacksFiles) {
-      throw failure("upkeep of the store failed", failed);
-    }
   }
 
   /** Makes a table of what the logs should hold, and a new log, manifest and {@code CURRENT}. */
   private void flush() throws RocksDBException, IOException {
     write(new Batch()); // RocksDB keeps them all if it has nothing to flush.
-    headroom.lendForFlushing();
     waits.begin();
-    try (FlushOptions options = new FlushOptions()) {
-      db.flush(options.setWaitForFlush(true).setAllowWriteStall(true));
+    flusher.begin();
+    while (!flusher.isDone()) {
+      Inventory.Flaw lost = flusher.retry() ? inventory.findLostTable() : null;
+      if (lost != null) {
+        // The disk answers, so the watchdog must not close the deleted tables.
+        note(lost);
+        waits.begin();
+      }
+      LockSupport.parkNanos(FLUSH_POLL_NS);
     }
   }
 

@@ -58,6 +58,10 @@ final class Tuning implements AutoCloseable {
                   .setBlockSize(16 << 10)
                   .setFilterPolicy(filter));
 
+  /** For checking a table. With the store's cache, its index would not be read from the file. */
+  final Options uncached =
+      new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+
   /** Each change makes a new manifest, since a write at the end of an old one would hide a cut. */
   private static Options withUnchangingManifests() {
     Properties settings = new Properties(); // The second has no setter.
@@ -86,6 +90,7 @@ final class Tuning implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    uncached.close();
     backgroundFailure.close();
     filter.close();
     cache.close();

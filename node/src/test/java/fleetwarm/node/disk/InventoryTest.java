@@ -86,6 +86,24 @@ class InventoryTest {
     assertThat(inventory.findFlaw(/* hasWritten= */ true).isMendable()).isTrue();
   }
 
+  @Test
+  void findFlaw_bitChangedFarBeforeTheLogsEnd_findsIt() throws Exception {
+    for (byte key = 0; key < 30; key++) {
+      db.put(new byte[] {key}, new byte[100_000]);
+      assertThat(inventory.findFlaw(/* hasWritten= */ true)).isNull();
+    }
+    try (RandomAccessFile log = new RandomAccessFile(log().toFile(), "rw")) {
+      log.seek(2_250_000);
+      log.write(1);
+    }
+    Inventory.Flaw flaw = null;
+    for (int slice = 0; slice < 4 && flaw == null; slice++) {
+      Thread.sleep(260);
+      flaw = inventory.findFlaw(/* hasWritten= */ false);
+    }
+    assertThat(flaw).isNotNull().matches(Inventory.Flaw::isMendable);
+  }
+
   private Path log() throws IOException {
     try (Stream<Path> files = Files.list(store)) {
       return files.filter(file -> file.toString().endsWith(".log")).findAny().orElseThrow();
