@@ -6,7 +6,7 @@
 
 **Cause.** Latches were exempt only up to 64 MiB past the quota, as nothing else bounded them.
 
-**Fix.** Nodes now fix a latch's form, so there are only a few small entries for each number. Numbers up to 1,024 are exempt from every limit, in a build that holds something.
+**Fix.** Nodes now fix a latch's form, so there are only a few small entries for each number. [Some of them](often-pinned-build-cannot-be-revoked-when-full.md) are exempt from every limit, in a build that holds something.
 
 **Cost.** None.
 

@@ -33,8 +33,11 @@ final class Intake {
    */
   private static final long PULLED_SLACK_BYTES = 16 << 20;
 
-  /** Up to this number, no limit keeps a pin or a revocation from being set or cleared. */
-  private static final long FREE_LATCH_NUMBERS = 1_024;
+  /** So many entries of a build's pins and revocations are taken past every limit. */
+  private static final int FREE_LATCH_ENTRIES = 2_048;
+
+  /** How many of those each build has had since there was last room for a note of it. */
+  private final Map<BuildId, Integer> freeLatches = new HashMap<>();
 
   private final Store store;
   private final Quotas quotas;
@@ -98,24 +101,31 @@ final class Intake {
     // A build must be pinned or named when the cache is full too, and notes are few and tiny.
     // Pins decide what may go to make room, so they may use the ballast. So may a revocation.
     // But no service may fill the others' room with what it calls notes.
-    boolean areLatches = entries.stream().allMatch(entry -> isOperatorsWord(entry, build));
-    boolean exempt =
-        areLatches
-            || ((lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
-                && entries.stream().allMatch(Note::isTiny)
-                && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null);
-    if (why != null && !exempt) {
+    boolean hasNoteRoom =
+        (lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
+            && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
+    boolean fits = why == null || (hasNoteRoom && entries.stream().allMatch(Note::isTiny));
+    int latches = freeLatches.getOrDefault(build.id(), 0) + lacking.size();
+    boolean isFree =
+        latches <= FREE_LATCH_ENTRIES
+            && entries.stream().allMatch(entry -> isOperatorsWord(entry, build));
+    if (why != null && !fits && !isFree) {
       return full(why);
+    } else if (lacking.isEmpty()) {
+      return null;
+    } else if (store.isBacklogged()) {
+      return new Refused(Reason.BUSY, "the disk is behind");
+    } else if (fits) {
+      freeLatches.remove(build.id());
+    } else {
+      freeLatches.put(build.id(), latches);
     }
-    return !lacking.isEmpty() && store.isBacklogged()
-        ? new Refused(Reason.BUSY, "the disk is behind")
-        : null;
+    return null;
   }
 
-  /** A build has only a few such entries for each number, and they make no new build. */
+  /** Such entries are small, and they make no new build. */
   private static boolean isOperatorsWord(Entry entry, Holding build) {
     return (Note.isLatch(entry) || Note.Kind.of(entry.label().routine()) == Note.Kind.TICKET)
-        && entry.label().hotness() <= FREE_LATCH_NUMBERS
         && build.bytes() > 0;
   }
 
