@@ -63,7 +63,7 @@ final class Broadcast {
     return Clock.msUntil(deadlineNs) == 0;
   }
 
-  /** The calls, in the order of the links. */
+  /** The calls, in the order in which they were sent. */
   List<Call> calls() {
     return calls;
   }

@@ -116,20 +116,20 @@ public final class CacheAdmin implements AutoCloseable {
   private List<NodeAnswer> status(boolean hurries) throws InterruptedException {
     links.renew();
     for (int round = 1; ; round++) {
-      List<Call> calls = statusOfEach(hurries);
-      if (calls.stream().anyMatch(call -> statusIn(call) == null)) {
+      StatusPages pages = StatusPages.ofAllBuilds();
+      List<Call> calls = statusOfEach(pages, hurries);
+      if (calls.stream().anyMatch(call -> pages.completedBy(call) == null)) {
         network.bearings.noteFailure();
       }
       network.directory.learnIfDue(hurries ? STRAGGLER_MS : Inquiry.TIMEOUT_MS);
       if (round == MOST_ROUNDS || !links.renew()) {
-        return calls.stream().map(this::answerTo).toList();
+        return calls.stream().map(call -> answerTo(call, pages.completedBy(call))).toList();
       }
     }
   }
 
-  private NodeAnswer answerTo(Call call) {
+  private NodeAnswer answerTo(Call call, @Nullable NodeStatus status) {
     Address address = call.link.place.exactly();
-    NodeStatus status = statusIn(call);
     if (status == null) {
       return new NodeAnswer(address, null, call.problem());
     }
@@ -143,24 +143,19 @@ public final class CacheAdmin implements AutoCloseable {
     return network.bearings.objectionTo(Objects.requireNonNull(answered.sender()));
   }
 
-  private static @Nullable NodeStatus statusIn(Call call) {
-    return call.finished() && call.hasAnswer() && call.answer() instanceof NodeStatus told
-        ? told
-        : null;
-  }
-
-  private List<Call> statusOfEach(boolean hurries) throws InterruptedException {
+  private List<Call> statusOfEach(StatusPages pages, boolean hurries) throws InterruptedException {
     Call[] calls = new Call[links.size()];
     List<Link> left = links.all();
     for (int round = 0; round < MOST_HUNG_HOSTS && !left.isEmpty(); round++) {
       Broadcast broadcast = new Broadcast(left, new Request.Status(), Clock.after(timeoutMs));
+      boolean hasHurried = awaitStatuses(broadcast, pages, hurries);
       broadcast.calls().forEach(call -> calls[call.link.index] = call);
-      if (awaitStatuses(broadcast, hurries)) {
+      if (hasHurried) {
         break;
       }
       left =
           left.stream()
-              .filter(link -> statusIn(calls[link.index]) == null)
+              .filter(link -> pages.completedBy(calls[link.index]) == null)
               .filter(Link::hasOtherHost)
               .toList();
     }
@@ -168,11 +163,13 @@ public final class CacheAdmin implements AutoCloseable {
   }
 
   /** Returns whether it has hurried, and so heard enough. */
-  private boolean awaitStatuses(Broadcast broadcast, boolean hurries) throws InterruptedException {
+  private boolean awaitStatuses(Broadcast broadcast, StatusPages pages, boolean hurries)
+      throws InterruptedException {
     List<NodeStatus> heard = new ArrayList<>();
     boolean isEnough = false;
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof NodeStatus told) {
+      NodeStatus told = pages.hear(event, broadcast);
+      if (told != null) {
         heard.add(told);
         if (hurries
             && !isEnough

@@ -191,7 +191,9 @@ final class Call implements Runnable {
     sender = told;
     Bearings bearings = link.network.bearings;
     bearings.heard(bearings.reached(link.place, link.target), told, System.nanoTime());
-    if (!(request instanceof Request.Members || request instanceof Request.Status)) {
+    if (!(request instanceof Request.Members
+        || request instanceof Request.Status
+        || request instanceof Request.StatusPage)) {
       String objection = link.network.directory.objectionTo(told);
       if (!objection.isEmpty()) {
         throw new IOException(objection);

@@ -138,11 +138,12 @@ final class Courier {
   List<NodeStatus> survey(boolean onlyReady) throws InterruptedException {
     followMembers();
     Broadcast broadcast = new Broadcast(links.all(), new Request.Status(), patience.begin());
+    StatusPages pages = StatusPages.ofRuns(config.run().name());
     List<Member> heard = new ArrayList<>();
     List<NodeStatus> statuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED
-          && event.call().answer() instanceof NodeStatus status
+      NodeStatus status = pages.hear(event, broadcast);
+      if (status != null
           && (status.ready() || !onlyReady)
           && directory.objectionTo(requireNonNull(event.call().sender())).isEmpty()) {
         statuses.add(status);

@@ -20,6 +20,7 @@ public final class Incoming {
   static final byte SENDER_FOLLOWS = 127;
 
   private static final int FIRST_REVISION_WITH_SENDERS = 2;
+  private static final int FIRST_REVISION_WITH_PAGES = 2;
 
   private static final int FIRST_REVISION_WITH_PURGES = 2;
 
@@ -83,7 +84,8 @@ public final class Incoming {
         || (request instanceof Request.Members members
             && members.step() == Request.Members.Move.ASK)
         || request instanceof Request.TakeCensus
-        || request instanceof Request.Status;
+        || request instanceof Request.Status
+        || request instanceof Request.StatusPage;
   }
 
   /** Has each answer say whose it is by then. Call it before another thread has this. */
@@ -100,6 +102,11 @@ public final class Incoming {
   /** The start of the nonce, which a client of any release draws once. */
   public long caller() {
     return ByteBuffer.wrap(Sealer.nonce(body)).getLong();
+  }
+
+  /** Whether the client would take a status that is cut for a whole one. */
+  public boolean needsWholeStatus() {
+    return Sealer.revision(body) < FIRST_REVISION_WITH_PAGES;
   }
 
   /** The builds that the client's key reaches. */

@@ -124,11 +124,13 @@ public record NodeStatus(
     }
   }
 
-  /** Whether it leaves out builds of this one's service. */
-  public boolean lacksKinOf(Hash fingerprint) {
-    int at = state.indexOf(CROWDED);
-    String owner = Scope.ownerOf(fingerprint);
-    return at >= 0 && !owner.isEmpty() && state.indexOf(owner, at) >= 0;
+  /** Whether it leaves out builds. {@link Request.StatusPage} lists them all. */
+  public boolean isCut() {
+    return state.contains(CROWDED);
+  }
+
+  public NodeStatus with(List<Build> others) {
+    return new NodeStatus(member, ready, confirmed, state, diskBytes, followers, peers, others);
   }
 
   /** How many distinct members have answered so. */
@@ -138,8 +140,7 @@ public record NodeStatus(
 
   @Override
   public NodeStatus forFirstRevision() {
-    return new NodeStatus(
-        member, ready, confirmed, state, diskBytes, followers, peers, OldestNotes.of(builds));
+    return with(OldestNotes.of(builds));
   }
 
   static NodeStatus read(ByteReader in) {

@@ -34,6 +34,7 @@ public sealed interface Request {
           case FetchName.KIND -> new FetchName(Hash.read(in), Hash.read(in));
           case Report.KIND -> Report.read(in);
           case Status.KIND -> new Status();
+          case StatusPage.KIND -> new StatusPage(Fields.readFlag(in) ? Hash.read(in) : null);
           case Retire.KIND -> Retire.read(in);
           case Retire.UNSAFE_KIND ->
               throw new MalformedException("this retire is of an earlier release; use the nodes'");
@@ -277,6 +278,24 @@ public sealed interface Request {
     @Override
     public void write(ByteWriter out) {
       out.u8(KIND);
+    }
+  }
+
+  /**
+   * The same, but with the next few builds in the order of their fingerprints, and with none once
+   * all have been told.
+   *
+   * @param after the last build of the previous page; null for the first page
+   */
+  record StatusPage(@Nullable Hash after) implements Request {
+    static final int KIND = 14;
+
+    @Override
+    public void write(ByteWriter out) {
+      Fields.writeFlag(out.u8(KIND), after != null);
+      if (after != null) {
+        after.write(out);
+      }
     }
   }
 

@@ -89,17 +89,8 @@ final class RevokeCommand implements Callable<Integer> {
       } else {
         revoke(admin, survey, builds, out);
       }
-      checkNoneLeftOut(survey, builds.get(0));
     }
     return 0;
-  }
-
-  private void checkNoneLeftOut(Survey survey, Build build) throws IOException {
-    if (build.notes().names().contains(wanted)
-        && survey.statuses().stream().anyMatch(node -> node.lacksKinOf(build.fingerprint()))) {
-      throw new IOException(
-          "the service has more builds than a status lists, and others may have this name; retire some");
-    }
   }
 
   /** One release is a build for each collector and kind of heap that it runs with. */

@@ -46,6 +46,11 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public boolean needsWholeStatus() {
+    return incoming.needsWholeStatus();
+  }
+
+  @Override
   public boolean isReader() {
     return incoming.isReader();
   }

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a build's notes from its code, for the node's status. It reads a build again only when that
@@ -37,6 +38,7 @@ final class NoteReader {
   /** What the builds of one service may take of a status, whose frame all services share. */
   private static final long SERVICE_BYTES = 2 << 20;
 
+  private static final long PAGE_BYTES = 2 << 20;
   private static final long KEPT_BYTES = 48 << 20;
 
   /** Earlier releases stored texts of any size. It reads no further in a kind that has so much. */
@@ -67,11 +69,15 @@ final class NoteReader {
 
   /** Of each service it takes the first builds, until their notes have filled its share. */
   Selection select(List<Holding> builds) {
+    return select(builds, SERVICE_BYTES);
+  }
+
+  Selection select(List<Holding> builds, long shareBytes) {
     Selection selection = new Selection(new ArrayList<>(), new HashSet<>());
     Map<String, Long> taken = new HashMap<>();
     for (Holding build : builds) {
       String owner = Scope.ownerOf(build.id().fingerprint());
-      if (owner.isEmpty() || taken.getOrDefault(owner, 0L) < SERVICE_BYTES) {
+      if (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes) {
         taken.merge(owner, readingOf(build).statusBytes(), Long::sum);
         selection.builds().add(build);
       } else if (build.bytes() > 0) {
@@ -79,6 +85,20 @@ final class NoteReader {
       }
     }
     return selection;
+  }
+
+  /** The builds that follow one in the order of fingerprints, until their notes fill a page. */
+  Selection pageAfter(@Nullable Hash last, List<Holding> builds) {
+    List<Holding> rest =
+        builds.stream()
+            .filter(build -> last == null || build.id().fingerprint().compareTo(last) > 0)
+            .sorted(Comparator.comparing(build -> build.id().fingerprint()))
+            .toList();
+    int count = 0;
+    for (long taken = 0; count < rest.size() && taken < PAGE_BYTES; count++) {
+      taken += readingOf(rest.get(count)).statusBytes();
+    }
+    return new Selection(rest.subList(0, count), Set.of());
   }
 
   /** The builds with entries that have this one's owner, as far as a status has room for them. */

@@ -14,6 +14,11 @@ public interface Reply {
   /** The builds that the client's key reaches. Its request is about no other. */
   Scope scope();
 
+  /** See {@link fleetwarm.protocol.Incoming#needsWholeStatus}. */
+  default boolean needsWholeStatus() {
+    return false;
+  }
+
   /** Whether the client has a key that cannot publish. */
   boolean isReader();
 

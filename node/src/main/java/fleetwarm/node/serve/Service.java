@@ -14,6 +14,7 @@ import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
@@ -122,7 +123,12 @@ public final class Service {
     try {
       if (request instanceof Request.Status) {
         noteFollowers();
-        withStatus(reply.scope(), status -> readings.answer(reply, status));
+        tellStatus(reply);
+      } else if (request instanceof Request.StatusPage page) {
+        withStatus(
+            reply.scope(),
+            held -> notes.pageAfter(page.after(), held),
+            status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups =
             attendance.groups(shop.nowMs()).stream()
@@ -383,28 +389,58 @@ public final class Service {
       Consumer<Refused> onRefusal) {
     withStatus(
         Scope.ALL,
+        this::mostUsed,
         status -> scrapes.run(isAbandoned, () -> words.apply(status.get()), then, onRefusal));
   }
 
+  private void tellStatus(Reply reply) {
+    if (reply.needsWholeStatus()) {
+      withStatus(
+          reply.scope(),
+          held -> notes.select(held, Limits.FRAME_BYTES),
+          status -> readings.answer(reply, () -> unlessCut(status.get())));
+    } else {
+      withStatus(reply.scope(), this::mostUsed, status -> readings.answer(reply, status));
+    }
+  }
+
+  private static Answer unlessCut(NodeStatus status) {
+    return status.isCut()
+        ? new Refused(Reason.INVALID, "the builds do not fit one status; use the nodes' release")
+        : status;
+  }
+
+  private NoteReader.Selection mostUsed(List<Holding> held) {
+    return notes.select(usage.lastUsedFirst(held));
+  }
+
   /** Get the status on another thread than the replica's: it may read every build's notes. */
-  private void withStatus(Scope scope, Consumer<Supplier<NodeStatus>> then) {
+  private void withStatus(
+      Scope scope,
+      Function<List<Holding>, NoteReader.Selection> choice,
+      Consumer<Supplier<NodeStatus>> then) {
     shop.replica()
         .withReplica(
             replica -> {
               Member member = replica.member();
               Standing now = replica.standing();
               List<NodeStatus.Peer> peers = replica.peers();
-              then.accept(() -> status(member, now, peers, scope));
+              then.accept(() -> status(member, now, peers, scope, choice));
             });
   }
 
-  private NodeStatus status(Member member, Standing now, List<NodeStatus.Peer> peers, Scope scope) {
+  private NodeStatus status(
+      Member member,
+      Standing now,
+      List<NodeStatus.Peer> peers,
+      Scope scope,
+      Function<List<Holding>, NoteReader.Selection> choice) {
     List<Holding> held =
         shop.shelf().builds().stream()
             .filter(build -> scope.admits(build.id().fingerprint()))
             .filter(build -> !build.id().fingerprint().equals(BallotBox.BUILD))
             .toList();
-    NoteReader.Selection shown = notes.select(usage.lastUsedFirst(held));
+    NoteReader.Selection shown = choice.apply(held);
     List<NodeStatus.Build> builds = shown.builds().stream().map(this::status).toList();
     String full = fullness(scope).words();
     if (!shown.crowdedOwners().isEmpty()) {
