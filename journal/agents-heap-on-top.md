@@ -21,7 +21,8 @@ The serial collector's old pool reads its limit from the field that we had alrea
 
 To keep the encoding of references at `-Xmx2g`, we lowered `HeapBaseMinAddress` by the added amount. That took 8 MB of the addresses that `MAP_32BIT` needs, and so brought back [a fixed bug](bugs/heap-takes-the-low-addresses.md).
 Letting the encoding change would cost such heaps about 3% of their speed, by an earlier measurement, and make them another build than smaller ones. That bug's case forbids it too, as it demands plain `java`'s encoding.
-An unshifted heap ends at 4 GB at the latest, so one of over 2 GB must either start below 2 GB or be shifted. No change passes both cases, and such heaps get no room.
+An unshifted heap ends at 4 GB at the latest, so one of over 2 GB must either start below 2 GB or be shifted. No change passed both cases as they were, so at first such heaps got no room.
+They now get the next encoding. Running them as plain `java` would make every service with `-Xmx2g`, or with the default heap on 8 GB, cold, and the low addresses are something that a program can need, while the encoding is not. At a border, that case now compares with plain `java` at the larger size.
 
 **Cost.** On a busy machine, 30 starts of a program that ends at once, with no cache. The noise is larger than the differences.
 
@@ -36,5 +37,5 @@ An unshifted heap ends at 4 GB at the latest, so one of over 2 GB must either st
 **What remains.**
 - The service can use what the agent leaves of the 8 MB, so a program that fills its heap gets a little further than under plain `java`, and the process can be that much larger.
 - Logs, `jcmd GC.heap_info`, Flight Recorder and G1's derived `MaxNewSize` show the real heap. So does `Runtime` in the `premain` of an agent that comes before ours.
-- Nothing is added if that would change the encoding of references: at a limit of 2 GB, 30 GB or just under 32 GB, and up to the added amount below each. `faults/agent/heap-at-a-border-gets-no-room` is open. Nothing is added either if the agent is injected without the library.
+- Nothing is added at the end of compressed references, just under 32 GB. The agent then stops, but keeps the classes that it has loaded by then. Nothing is added either if the agent is injected without the library.
 - The amount is fixed. Nothing stops the agent from taking more, though we have never measured that.

@@ -16,4 +16,13 @@ fill 32m
 cmp -s expected got || broken "the control, a smaller heap, differs: $(cat got got.err)"
 fill 2g
 compare "the kilobytes that it can hold"
+
+jvm='-XX:+UseSerialGC -Xms32m -Xmx32766m -cp classes'
+plain Brim 1000
+instance - Brim 1000
+grep -q 'plain java.*-Xmx32672m' got.err || echo "no size is named" >>got
+compare "a heap that cannot grow"
+instance - -Xmx32672m Brim 1000
+grep 'no room' got.err >>got
+compare "the size that is named"
 finish

@@ -12,10 +12,12 @@ place() {
     echo "Heap addresses end at $((start + (megabytes << 20))), with $((start < 1 << 31 ? (1 << 31) - start : 0)) below 2 GB. $encoding"
   done
 }
-for heap in 1g 2040m 2044m 2g 3g 8g 30g; do
-  place "$bin/java" $jvm -Xmx$heap >expected
+# Where that room takes a heap past a border, it must lie as plain java's of the larger size does.
+for sizes in 1g 2040m 2044m:2052m 2g:2056m 3g 8g 30704m 30g:30728m; do
+  heap=${sizes%:*}
+  place "$bin/java" $jvm "-Xmx${sizes#*:}" >expected
   grep -q 'Heap address' expected || broken "the JVM does not say where its heap is: $(cat expected)"
-  place "$launcher" java -- $jvm -Xmx$heap >got
+  place "$launcher" java -- $jvm "-Xmx$heap" >got
   compare "-Xmx$heap"
 done
 finish

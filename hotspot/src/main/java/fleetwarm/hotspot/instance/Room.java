@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.MetaspaceBean;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +45,12 @@ final class Room {
 
   /** Where {@code heap.so} has added room for us, the service is told plain java's limits. */
   static void hideAddedHeap() {
+    if (Native.callOwn("is_cramped") != 0) {
+      throw new UnsupportedJvm(
+          "jvm-options",
+          "the heap is as large as compressed references allow, so it has no room for the agent",
+          "Make it 64 MB smaller, as with -Xmx32672m");
+    }
     long added = Native.callOwn("hide_from_beans");
     if (added == 0) {
       return;

@@ -31,16 +31,18 @@ public final class HeapLibrary {
   private final JvmSymbols symbols = new JvmSymbols(library);
   private final PlainLimits limits = new PlainLimits(library, symbols);
   private final int createHeap = library.variable(1);
+  private final int isCramped = library.variable(1);
 
   private HeapLibrary() {}
 
   /** Takes the file's path. */
   public static void main(String[] args) throws IOException {
     HeapLibrary heap = new HeapLibrary();
-    int hook = heap.library.add("fleetwarm_create_heap", heap.createLargerHeap());
+    int hook = heap.library.addHidden(heap.createLargerHeap());
     int widenStacks = new WideStacks(heap.library, heap.symbols).export();
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
     heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions));
+    heap.library.add("fleetwarm_is_cramped", heap.tellIfCramped());
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
   }
@@ -54,12 +56,9 @@ public final class HeapLibrary {
     Word limit = symbols.valueOf(p, Needed.LIMIT);
     Label grow = p.label();
     p.jumpIfZero(p.load(symbols.addressOf(p, Needed.COMPRESSES), 0, 1), grow);
-    // The heap's size and its end decide how references are encoded, and that must not change.
-    Word end = p.add(symbols.valueOf(p, Needed.LOWEST_ADDRESS), limit);
-    jumpIfCrossing(
-        p, limit, added, p.call(symbols.addressOf(p, Needed.MOST_COMPRESSED)), unchanged);
-    jumpIfCrossing(p, end, added, Word.of(1L << 32), unchanged);
-    jumpIfCrossing(p, end, added, symbols.valueOf(p, Needed.HIGHEST_WITHOUT_BASE), unchanged);
+    // Past 2 or 30 GB the JVM picks the next encoding of references, but past this it has none.
+    Word most = p.call(symbols.addressOf(p, Needed.MOST_COMPRESSED));
+    p.jumpIf(most, Test.BELOW, p.add(limit, added), unchanged);
 
     p.mark(grow);
     p.store(symbols.addressOf(p, Needed.LIMIT), 0, p.add(limit, added));
@@ -71,14 +70,15 @@ public final class HeapLibrary {
     limits.note(p, heap, added);
     p.give(heap);
     p.mark(unchanged);
+    library.store(p, isCramped, Word.ONE);
     p.give(p.call(library.load(p, createHeap), p.argument(0)));
     return p;
   }
 
-  private static void jumpIfCrossing(
-      Procedure p, Word from, Word added, Word border, Label target) {
-    // Without a sign, the distance to a border that lies behind is huge.
-    p.jumpIf(p.subtract(border, from), Test.BELOW, added, target);
+  private Procedure tellIfCramped() {
+    Procedure p = new Procedure();
+    p.give(library.load(p, isCramped));
+    return p;
   }
 
   /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */

@@ -74,8 +74,8 @@ final class PlainLimits {
     free.give(free.subtract(unused, free.lesser(unused, free.subtract(committed, shown))));
     library.add("fleetwarm_freeMemory", free);
 
-    int ofHeap = library.add("fleetwarm_heap_usage", usage(heapUsage));
-    int ofPool = library.add("fleetwarm_pool_usage", usage(poolUsage));
+    int ofHeap = library.addHidden(usage(heapUsage));
+    int ofPool = library.addHidden(usage(poolUsage));
     library.add("fleetwarm_hide_from_beans", hideFromBeans(ofHeap, ofPool));
   }
 

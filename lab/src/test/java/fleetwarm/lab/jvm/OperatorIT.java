@@ -35,9 +35,10 @@ class OperatorIT {
   void heapsOnEitherSideOf2Gb_withNoBaseAddress_shareCodeOnTheirSide() throws Exception {
     try (Stage own = new Stage()) {
       Guest guest = own.guest("-cp", shop.stage.box.path(SeededShop.JAR).toString(), "shop.Driver");
-      guest.withFlags("-Xmx2g").seed(ORDER);
+      guest.withFlags("-Xmx2040m").seed(ORDER);
       guest.withFlags("-Xmx3g").seed(ORDER);
 
+      guest.withFlags("-Xmx2g").assertWarmAndRight(ORDER);
       guest.withFlags("-Xmx2560m").assertWarmAndRight(ORDER);
       guest.withFlags("-Xmx256m").assertWarmAndRight(ORDER);
     }
