@@ -74,7 +74,7 @@ public final class Instance implements Runnable {
 
   private final long startedAtMs = System.currentTimeMillis();
   private final Thread gate = threads.newThread("gate", this);
-  private final Monitor monitor = new Monitor();
+  private final Monitor monitor = new Monitor(log);
 
   /** Whether the gate's thread has started ahead of later agents. For the main thread. */
   private boolean isAhead;

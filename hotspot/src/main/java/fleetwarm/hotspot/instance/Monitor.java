@@ -16,6 +16,9 @@ final class Monitor {
   private static final String INSTALLS = "installed_from_cache";
   private static final long PERIOD_NS = 1_000_000_000L;
 
+  /** A warm start can have a rejection before its first install. */
+  private static final int SAMPLES_BEFORE_A_LINE = 3;
+
   /** Whatever has statistics. It is asked on the gate's thread. */
   interface Source {
     void addStatistics(Map<String, Number> statistics);
@@ -28,8 +31,15 @@ final class Monitor {
   private volatile boolean hasGivenUp;
   private volatile boolean stopped;
 
+  private final PrintStream log;
+  private int rejectingSamples;
+
   /** By the connections before this one. */
   private long earlierInstalls;
+
+  Monitor(PrintStream log) {
+    this.log = log;
+  }
 
   /** Makes the way to the cache. The client's thread will read the key and the service's code. */
   ClientTransport connect(Options options, Fingerprint build, PrintStream log) {
@@ -50,7 +60,22 @@ final class Monitor {
     if (nowNs - dueNs >= 0) {
       dueNs = nowNs + PERIOD_NS;
       sample(source);
+      tellOnceOfRejections();
     }
+  }
+
+  private void tellOnceOfRejections() {
+    if (rejectingSamples < SAMPLES_BEFORE_A_LINE) {
+      rejectingSamples = !seeding && rejectsAll(latest) ? rejectingSamples + 1 : 0;
+      if (rejectingSamples == SAMPLES_BEFORE_A_LINE) {
+        log.println(
+            "fleetwarm: running cold, as no entry's claims hold here, for instance on an older processor than the seeder's. See 'fleetwarm explain', or seed the build in a JVM like this one.");
+      }
+    }
+  }
+
+  private static boolean rejectsAll(Map<String, Number> statistics) {
+    return statistics.getOrDefault("rejected", 0).longValue() > 0 && installsIn(statistics) == 0;
   }
 
   void sample(Source source) {

@@ -54,6 +54,9 @@ final class Options {
       seed = false;
       autoSeed = false;
       log.println("fleetwarm: not seeding: name the cache, with --cache or FLEETWARM_CACHE");
+    } else if (!cache.isGiven() && !Environment.has("FLEETWARM_CACHE")) {
+      log.println(
+          "fleetwarm: starting cold, as no cache is named. Name it with --cache or FLEETWARM_CACHE.");
     } else if (seed) {
       startSeeding(log);
     }

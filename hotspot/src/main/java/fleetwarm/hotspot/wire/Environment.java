@@ -13,10 +13,19 @@ import java.util.function.UnaryOperator;
 public final class Environment implements UnaryOperator<String> {
   @Override
   public String apply(String name) {
+    long value = find(name);
+    return value == 0 ? "" : Raw.text(value);
+  }
+
+  /** Whether the variable is set, if only to the empty string. */
+  public static boolean has(String name) {
+    return find(name) != 0;
+  }
+
+  private static long find(String name) {
     long text = Raw.allocate(name);
     try {
-      long value = Native.call(Native.function("getenv"), text, 0, 0);
-      return value == 0 ? "" : Raw.text(value);
+      return Native.call(Native.function("getenv"), text, 0, 0);
     } finally {
       UNSAFE.freeMemory(text);
     }

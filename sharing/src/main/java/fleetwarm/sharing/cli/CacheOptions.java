@@ -28,6 +28,7 @@ public final class CacheOptions {
 
   private final UnaryOperator<String> environment;
   private String cache;
+  private boolean isGiven;
   private String relayText;
   private @Nullable Address relay;
   private @Nullable String keyFile;
@@ -53,7 +54,10 @@ public final class CacheOptions {
   /** Takes {@code option} and its value, or returns false if it is none of these. */
   public boolean read(String option, Arguments arguments) throws UsageException {
     switch (option) {
-      case "--cache" -> cache = arguments.value();
+      case "--cache" -> {
+        cache = arguments.value();
+        isGiven = true;
+      }
       case "--relay" -> relayText = arguments.value();
       case "--key-file" -> keyFile = arguments.value();
       case "--cohort" -> cohort = arguments.value();
@@ -92,6 +96,11 @@ public final class CacheOptions {
       bearings = new Bearings(addresses);
     }
     return new Approach(nearest, relay, /* isFixed= */ false, bearings);
+  }
+
+  /** Whether there was a {@code --cache}, which may be empty. */
+  public boolean isGiven() {
+    return isGiven;
   }
 
   public boolean namesACache() {
