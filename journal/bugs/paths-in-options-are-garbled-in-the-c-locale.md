@@ -6,8 +6,8 @@
 
 **Cause.** The JVM encodes a path by the locale, and puts a question mark for a letter that it lacks.
 
-**Fix.** Such a path is refused with a line that names the locale. With `--stats` the instance still shares code. To use such paths, the agent would need its own calls for all files, which was not tried.
+**Fix.** The agent opens such a key file or file of statistics by its bytes, and gives `java.io` the descriptor's path in `/proc`. Roots and the helpers' JVMs refuse such a path with a line that names the locale, which `faults/launcher/paths-outside-ascii-need-a-utf8-locale` keeps open.
 
-**Cost.** None.
+**Cost.** One descriptor for such a key file.
 
 **Test.** `faults/launcher/paths-in-options-are-garbled-in-the-c-locale`.

@@ -1,24 +1,15 @@
 #!/bin/sh
-# In the C locale, --stats and --key-file refuse a path that has a letter outside ASCII.
+# In the C locale, --code refuses a path that has a letter outside ASCII, and the service runs as plain java.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
 service Shop
-seed -jar Shop.jar
-letter=$(printf '\303\251')
-cp key "cl$letter"
-printf 'the statistics are in the named file\nthe key is read\n' >expected
+root=$(printf 'caf\303\251.jar')
+cp Shop.jar "$root"
+echo 'the root is taken' >expected
 
-# start LOCALE
 start() {
-  rm -rf out && mkdir out
-  sleep 2 | LC_ALL=$1 "$launcher" java --stats "out/caf$letter.json" -- $jvm -jar Shop.jar >/dev/null 2>err
-  if [ -s "out/caf$letter.json" ]; then
-    echo 'the statistics are in the named file'
-  else
-    echo "the statistics are in $(ls out)"
-  fi >got
-  sleep 2 | LC_ALL=$1 "$launcher" java --key-file "cl$letter" -- $jvm -jar Shop.jar >/dev/null 2>err
-  grep 'cannot read' err >>got || echo 'the key is read' >>got
+  sleep 2 | LC_ALL=$1 "$launcher" java --code "$root" -- $jvm -jar Shop.jar >/dev/null 2>err
+  grep 'plain java' err >got || cp expected got
   compare "$1"
 }
 

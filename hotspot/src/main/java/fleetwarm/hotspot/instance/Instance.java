@@ -13,10 +13,12 @@ import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.MainThread;
 import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.vm.VmThread;
+import fleetwarm.hotspot.wire.Alias;
 import fleetwarm.hotspot.wire.Child;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.protocol.Hash;
+import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.StatisticsFile;
 import fleetwarm.sharing.cli.UsageException;
@@ -242,6 +244,7 @@ public final class Instance implements Runnable {
     if (!sharing && options.statsFile == null) {
       return;
     }
+    options.reachKeyInAnyLocale();
     UnsupportedJvm obstacle = VmSettings.obstacle();
     if (obstacle != null) {
       runPlain(obstacle);
@@ -391,7 +394,8 @@ public final class Instance implements Runnable {
       Hash hash =
           build != null ? options.cache.place(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
       String role = options.seed ? "seeder" : "instance";
-      StatisticsFile.write(file, hash, role, monitor.latest());
+      File usable = Arguments.isUsablePath(file.getPath()) ? file : Alias.toWrite(file);
+      StatisticsFile.write(usable, hash, role, monitor.latest());
     } catch (IOException | UncheckedIOException e) {
       log.println("fleetwarm: cannot write " + file + ": " + e.getMessage());
     }

@@ -4,6 +4,7 @@ import fleetwarm.client.Address;
 import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.wire.Alias;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.cli.Arguments;
@@ -40,10 +41,7 @@ final class Options {
   Options(String words, String program, PrintStream log) throws UsageException {
     this(words, program);
     dropIfInherited(words, log);
-    if (statsFile != null && !Arguments.isUsablePath(statsFile.getPath())) {
-      log.println("fleetwarm: cannot write " + statsFile + ": " + Arguments.NEEDS_LOCALE);
-      statsFile = null;
-    } else if (statsFile != null) {
+    if (statsFile != null && Arguments.isUsablePath(statsFile.getPath())) {
       StatisticsFile.writable(statsFile);
     }
     if (unusablePath != null) {
@@ -168,6 +166,17 @@ final class Options {
       statsFile = null;
       metrics = null;
       cache.setName("");
+    }
+  }
+
+  /** Call it once, before the key is read. */
+  void reachKeyInAnyLocale() {
+    try {
+      if (!Arguments.isUsablePath(cache.keyFile().getPath())) {
+        cache.setKeyFile(Alias.of(cache.keyFile()));
+      }
+    } catch (IOException noKey) {
+      // The client says so.
     }
   }
 

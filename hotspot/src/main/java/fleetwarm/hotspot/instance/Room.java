@@ -2,8 +2,8 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.MetaspaceBean;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.vm.MetaspaceBean;
 import fleetwarm.hotspot.vm.VmFlags;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -13,6 +13,7 @@ import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
 import fleetwarm.protocol.Variables;
+import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class CacheOptions {
   private boolean isGiven;
   private String relayText;
   private @Nullable Address relay;
-  private @Nullable String keyFile;
+  private volatile @Nullable String keyFile;
   private List<Address> addresses = List.of();
   private String cohort = "";
   private String name = "";
@@ -129,9 +130,17 @@ public final class CacheOptions {
     return cohort;
   }
 
+  public File keyFile() {
+    return FleetKey.locate(keyFile, environment);
+  }
+
+  public void setKeyFile(File file) {
+    keyFile = file.getPath();
+  }
+
   public FleetKey key() throws IOException {
     try {
-      FleetKey key = FleetKey.read(FleetKey.locate(keyFile, environment));
+      FleetKey key = FleetKey.read(keyFile());
       lastKey = key;
       return key;
     } catch (IOException e) {
