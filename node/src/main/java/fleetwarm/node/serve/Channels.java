@@ -172,17 +172,17 @@ final class Channels {
   private void closeForRoom(List<Stock> leastNeededFirst) {
     long heapBytes = leastNeededFirst.stream().mapToLong(Stock::heapBytes).sum();
     int count = leastNeededFirst.size();
-    boolean isShortOfFiles = shop.room().spool.isShortOfFiles();
+    int surplusFiles = shop.room().spool.surplusFiles();
     for (Stock stock : leastNeededFirst) {
       Channel channel = stock.channel();
       boolean hasFiles = channel.fileBytes() > 0;
       if (heapBytes > shop.room().budgets.channelsBytes()
-          || (isShortOfFiles && hasFiles)
+          || (surplusFiles > 0 && hasFiles && !channel.isAwaited())
           || (count > MAX_CHANNELS && !channel.isAwaited())) {
         close(channel);
         heapBytes -= stock.heapBytes();
         count--;
-        isShortOfFiles &= !hasFiles;
+        surplusFiles -= hasFiles ? 1 : 0;
       }
     }
   }

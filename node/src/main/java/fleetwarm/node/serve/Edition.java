@@ -88,7 +88,7 @@ final class Edition {
     this.build = build;
     this.from = from;
     scribe = new Scribe(shop, build);
-    files = new SegmentFiles(shop, build.fingerprint());
+    files = new SegmentFiles(shop, build);
     state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
   }
 
@@ -120,7 +120,7 @@ final class Edition {
     Names names = errand.names();
     View view = errand.view();
     if (names.hasNext()
-        && !(shop.room().spool.hasRoom(isPack) && append(scribe.write(names, isHurried)))) {
+        && !(shop.hasRoom(build, isPack) && append(scribe.write(names, isHurried)))) {
       return Progress.STUCK;
     }
     if (names.hasNext()) {
@@ -160,7 +160,9 @@ final class Edition {
 
   private void fail(Exception cause) {
     shop.log().warn("cannot write a pack: {}", cause.toString());
-    shop.room().spool.noteFailure();
+    if (!(cause instanceof Spool.OutOfFiles)) {
+      shop.room().spool.noteFailure();
+    }
     close();
   }
 

@@ -86,7 +86,7 @@ final class Press {
         doublings = hasChangedMuch(begun.entries()) ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
       }
     } else if (isServed && !printing.edition.isClosed()) {
-      isStuck = !shop.room().spool.hasRoom(/* forPack= */ true);
+      isStuck = !shop.hasRoom(printing.edition.build, /* forPack= */ true);
       if (!isStuck) {
         printing.resume();
       }
@@ -135,9 +135,9 @@ final class Press {
         && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
-  /** Does nothing while a pack is being built, or others have the permits or the room. */
+  /** Does nothing while a pack is being built, or others have the permits, files or room. */
   void start(Holding build, View view) {
-    if (running != null) {
+    if (running != null || !shop.room().spool.hasFilesLeft()) {
       return;
     }
     boolean isFirst = editions.current() == null;

@@ -25,6 +25,9 @@ final class Scribe {
    */
   private static final long ENTRY_TABLE_BYTES = 48 << 20;
 
+  /** A slice ends once it has added so much, as {@link Tables} counts only between slices. */
+  private static final long SLICE_TABLE_BYTES = 4 << 20;
+
   private final Workshop shop;
   private final BuildId build;
   private long chain;
@@ -39,19 +42,18 @@ final class Scribe {
   /** Takes the next slice of the names. */
   List<Segment> write(Iterator<Hash> names, boolean isHurried) {
     Budgets budgets = shop.room().budgets;
-    SegmentWriter kept = shop.room().tables.of(this);
+    SegmentWriter kept = shop.room().tables.lend(this);
     SegmentWriter writer = kept != null ? kept : SegmentWriter.after(build.fingerprint(), chain);
     writer.hurry(isHurried);
     sliceBytes = 0;
+    long mostHeld = Math.min(budgets.tableBytes(), writer.heapBytes() + SLICE_TABLE_BYTES);
     do {
       Entry entry = shop.shelf().entry(build, names.next());
       sliceBytes += entry == null ? Hash.BYTES : entry.encoded().length;
       if (entry != null && !Note.holdsProfiles(entry)) {
         add(entry, writer);
       }
-    } while (names.hasNext()
-        && sliceBytes < budgets.sliceBytes()
-        && writer.heapBytes() < budgets.tableBytes());
+    } while (names.hasNext() && sliceBytes < budgets.sliceBytes() && writer.heapBytes() < mostHeld);
     List<Segment> segments = writer.flush();
     segments.forEach(segment -> chain = segment.chain());
     shop.room().tables.keep(this, writer);

@@ -3,7 +3,7 @@ package fleetwarm.node.serve;
 import static fleetwarm.protocol.SealedSegment.PACK_KEY;
 
 import fleetwarm.node.serve.Edition.Progress;
-import fleetwarm.protocol.Hash;
+import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.SealedSegment;
 import java.io.IOException;
 import java.util.Map;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFiles {
   private final Workshop shop;
-  private final Hash fingerprint;
+  private final BuildId build;
   private final Map<Integer, SegmentFile> byKey = new ConcurrentHashMap<>();
   private boolean closed;
 
-  SegmentFiles(Workshop shop, Hash fingerprint) {
+  SegmentFiles(Workshop shop, BuildId build) {
     this.shop = shop;
-    this.fingerprint = fingerprint;
+    this.build = build;
   }
 
   /** It must not overlap with {@link #close}. */
@@ -45,11 +45,11 @@ final class SegmentFiles {
     for (long written = 0; copy.segments() < segments; ) {
       if (written >= shop.room().budgets.sliceBytes()) {
         return Progress.MORE;
-      } else if (!shop.room().spool.hasRoom(isPack)) {
+      } else if (!shop.hasRoom(build, isPack)) {
         return Progress.STUCK;
       }
       byte[] frame = file(PACK_KEY).read(copy.segments());
-      copy.append(SealedSegment.reseal(shop.sealer(), fingerprint, frame, key));
+      copy.append(SealedSegment.reseal(shop.sealer(), build.fingerprint(), frame, key));
       written += frame.length;
     }
     return Progress.DONE;

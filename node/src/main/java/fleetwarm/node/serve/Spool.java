@@ -71,16 +71,38 @@ public final class Spool implements AutoCloseable {
     turnedAwayUntilMs = pausedUntilMs;
   }
 
-  /** Whether another slice may be written. Packs stop first, so that they cannot starve feeds. */
-  boolean hasRoom(boolean forPack) {
-    return hasRoom(forPack, freeBytes());
+  /** What is written, in the order in which it stops, so that none can starve the next. */
+  enum Use {
+    LARGE_PACK(0),
+    SMALL_PACK(ALLOWANCE_BYTES / 2),
+    FEED(ALLOWANCE_BYTES);
+
+    private final long extraBytes;
+
+    Use(long extraBytes) {
+      this.extraBytes = extraBytes;
+    }
   }
 
-  private synchronized boolean hasRoom(boolean forPack, long free) {
+  /** The disk is not at fault, and {@link Channels} frees files at its next beat. */
+  static final class OutOfFiles extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OutOfFiles(int maxFiles) {
+      super("packs have all " + maxFiles + " files that ulimit -n leaves them");
+    }
+  }
+
+  /** Whether another slice may be written. */
+  boolean hasRoom(Use use) {
+    return hasRoom(use, freeBytes());
+  }
+
+  private synchronized boolean hasRoom(Use use, long free) {
     long room = roomBytes(free);
-    boolean isAllowed = bytes < ALLOWANCE_BYTES && free > ALLOWANCE_BYTES;
+    boolean isAllowed = bytes < ALLOWANCE_BYTES + use.extraBytes && free > ALLOWANCE_BYTES;
     long nowMs = clockMs.getAsLong();
-    if (nowMs >= pausedUntilMs && (isAllowed || room > (forPack ? 0 : -ALLOWANCE_BYTES))) {
+    if (nowMs >= pausedUntilMs && (isAllowed || room > -use.extraBytes)) {
       return true;
     }
     starvedUntilMs = nowMs + PAUSE_AFTER_FAILURE_MS;
@@ -101,7 +123,9 @@ public final class Spool implements AutoCloseable {
     return clockMs.getAsLong() < starvedUntilMs;
   }
 
-  /** Call when a follower is refused for want of room. It asks again sooner than this lasts. */
+  /**
+   * Call when not even a small build finds room. Its follower asks again sooner than this lasts.
+   */
   synchronized void noteTurnedAway() {
     turnedAwayUntilMs = clockMs.getAsLong() + PAUSE_AFTER_FAILURE_MS;
   }
@@ -115,8 +139,13 @@ public final class Spool implements AutoCloseable {
     return bytes() > limitBytes / 2 || freeBytes() < Quotas.RESERVE_BYTES;
   }
 
-  boolean isShortOfFiles() {
-    return files.size() > maxFiles / 4 * 3;
+  boolean hasFilesLeft() {
+    return files.size() < maxFiles;
+  }
+
+  /** So many should be closed, if it is positive. */
+  int surplusFiles() {
+    return files.size() - maxFiles / 4 * 3;
   }
 
   synchronized void noteFailure() {
@@ -136,7 +165,7 @@ public final class Spool implements AutoCloseable {
   FileChannel open() throws IOException {
     synchronized (pathLock) {
       if (files.size() >= maxFiles) {
-        throw new IOException("packs have all " + maxFiles + " files that ulimit -n leaves them");
+        throw new OutOfFiles(maxFiles);
       }
       waits.begin();
       try {

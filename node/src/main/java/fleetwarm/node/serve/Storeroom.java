@@ -46,6 +46,7 @@ public final class Storeroom {
   boolean hasRoomForUnasked(Holding build, long nowMs) {
     return !isCongested(nowMs)
         && (!isLarge(build) || permits.areSpare())
-        && spool.hasRoom(/* forPack= */ true);
+        && spool.hasRoom(Spool.Use.LARGE_PACK)
+        && spool.surplusFiles() < 0;
   }
 }

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.protocol.SegmentWriter;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,15 +16,21 @@ final class Tables {
 
   private final Budgets budgets;
   private final Map<Scribe, Kept> oldestFirst = new LinkedHashMap<>();
+  private final Map<Scribe, Kept> lent = new HashMap<>();
   private long bytes;
 
   Tables(Budgets budgets) {
     this.budgets = budgets;
   }
 
-  synchronized @Nullable SegmentWriter of(Scribe owner) {
-    Kept kept = oldestFirst.get(owner);
-    return kept == null ? null : kept.writer();
+  /** Until it is back it counts but cannot be dropped, as that would free nothing. */
+  synchronized @Nullable SegmentWriter lend(Scribe owner) {
+    Kept kept = oldestFirst.remove(owner);
+    if (kept == null) {
+      return null;
+    }
+    lent.put(owner, kept);
+    return kept.writer();
   }
 
   /** The writer must have been flushed. */
@@ -40,7 +47,7 @@ final class Tables {
   }
 
   synchronized void forget(Scribe owner) {
-    Kept kept = oldestFirst.remove(owner);
+    Kept kept = lent.containsKey(owner) ? lent.remove(owner) : oldestFirst.remove(owner);
     bytes -= kept == null ? 0 : kept.bytes();
   }
 

@@ -155,11 +155,14 @@ final class Turn {
   }
 
   private boolean refuseIfStuck(Poll poll, Progress progress) {
-    if (progress == Progress.STUCK) {
-      shop.room().spool.noteTurnedAway();
-      poll.reply().answer(NO_ROOM);
+    if (progress != Progress.STUCK || shop.hasRoom(build.id(), /* forPack= */ true)) {
+      return false; // With room it lacked only a file, which a later turn will find.
     }
-    return progress == Progress.STUCK;
+    if (!shop.room().spool.hasRoom(Spool.Use.SMALL_PACK)) {
+      shop.room().spool.noteTurnedAway();
+    }
+    poll.reply().answer(NO_ROOM);
+    return true;
   }
 
   private Progress write(Edition edition) {

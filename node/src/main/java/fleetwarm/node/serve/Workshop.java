@@ -25,6 +25,12 @@ public record Workshop(
     Storeroom room,
     LongSupplier clockMs,
     Logger log) {
+  boolean hasRoom(BuildId build, boolean forPack) {
+    boolean isLarge = room.isLarge(shelf.build(build.fingerprint()));
+    return room.spool.hasRoom(
+        !forPack ? Spool.Use.FEED : isLarge ? Spool.Use.LARGE_PACK : Spool.Use.SMALL_PACK);
+  }
+
   boolean isRetired(BuildId build) {
     return shelf.build(build.fingerprint()).id().epoch() > build.epoch();
   }
