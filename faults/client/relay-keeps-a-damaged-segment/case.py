@@ -52,7 +52,7 @@ def spoilt_starts(port, flips):
         if status:
             broken(said)
         print("  " + said.replace("\n", "; "))
-        spoilt.append("as the relay" in said and "slow" not in said and "in time" not in said)
+        spoilt.append("as the relay" in said and not any(late in said for late in ("slow", "in time", "timed out")))
     return spoilt
 
 

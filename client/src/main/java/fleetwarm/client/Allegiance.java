@@ -145,7 +145,7 @@ final class Allegiance {
       Sender other = place.heard;
       if (other != null
           && (home == null || !other.isOfTheClusterOf(home))
-          && (!isSmall(other) || mayStandAlone(other))) {
+          && (isSmall(other) ? mayStandAlone(other) : mayBeListed(other))) {
         int count = support(other, given);
         if (count > most) {
           best = other;
@@ -156,6 +156,11 @@ final class Allegiance {
       }
     }
     return best;
+  }
+
+  /** A list of over twice its size is another cluster's, unless most of its members are in it. */
+  private boolean mayBeListed(Sender cluster) {
+    return 2 * cluster.roster().size() >= places.given().size() || isMeant(cluster);
   }
 
   /** The silent places may be a real cluster's, unless they are the spare host of one name. */

@@ -211,12 +211,17 @@ public final class Bearings {
   }
 
   /** Why nothing may be dropped at these addresses, or the empty string. Ask all of them first. */
-  synchronized String ambiguity() {
+  String ambiguity() {
+    return ambiguity(/* isNamed= */ false);
+  }
+
+  /** With {@code isNamed}, the user has shown in another way that the home is meant. */
+  synchronized String ambiguity(boolean isNamed) {
     Sender home = allegiance.home();
     String why = whyHomeless();
     if (home != null && !elsewhere(home).isEmpty()) {
       why = SEVERAL + ", to another one at " + String.join(",", elsewhere(home));
-    } else if (home != null && !allegiance.isMeant(home)) {
+    } else if (home != null && !isNamed && !allegiance.isMeant(home)) {
       why = "most of the cache's addresses do not answer, and may be another cluster's";
     }
     return why.isEmpty() ? "" : why + "; name only one cluster's members in --cache";

@@ -94,7 +94,7 @@ public final class MembersAdmin {
       throws IOException, InterruptedException {
     RollCall now = begin(/* adds= */ false, patience);
     now = call(now, names);
-    String ambiguity = network.bearings.ambiguity();
+    String ambiguity = network.bearings.ambiguity(areDeadMembers(names, now));
     if (!ambiguity.isEmpty()) {
       throw new IOException(ambiguity);
     }
@@ -136,6 +136,12 @@ public final class MembersAdmin {
         .filter(name -> now.roster().seatOf(name) == null && !now.roster().former().contains(name))
         .filter(name -> now.answers().values().stream().noneMatch(told -> told.name().equals(name)))
         .toList();
+  }
+
+  /** A live one's name says nothing of which cluster is meant: it may be the reused address. */
+  private static boolean areDeadMembers(List<String> names, RollCall now) {
+    return now.roster().names().containsAll(names)
+        && names.stream().noneMatch(now.answers()::containsKey);
   }
 
   private RollCall begin(boolean adds, Duration patience) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package fleetwarm.client;
 import fleetwarm.protocol.Sender;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +64,22 @@ final class Ways {
         all.add(named);
       }
     }
-    return new ArrayList<>(all);
+    return withRepeats(all);
+  }
+
+  /**
+   * An address that was given several times may be a balancer's, and lead to another member each
+   * time.
+   */
+  private List<Place> withRepeats(Set<Place> chosen) {
+    List<Place> all = new ArrayList<>(chosen);
+    Set<Place> seen = new HashSet<>();
+    for (Place place : places.asGiven()) {
+      if (!seen.add(place) && chosen.contains(place) && !lacking().isEmpty()) {
+        all.add(place);
+      }
+    }
+    return all;
   }
 
   /** The members for which no place is known to work. */

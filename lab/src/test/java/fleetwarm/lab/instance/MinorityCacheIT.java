@@ -44,6 +44,9 @@ class MinorityCacheIT {
     assertThat(box.metric(address, "cache_minority")).isOne();
     assertThat(box.metric(address, "published_saved")).isZero();
     Sandbox.await(() -> box.run(status).out().contains("names a minority of the nodes"));
+    Running tool =
+        start("outside", "status --key-file key --cache %1$s,%1$s,%1$s".formatted(nodes.get(0)));
+    assertThat(tool.endInput().out()).contains("names only 1 of the 3 nodes");
   }
 
   @Test
