@@ -10,4 +10,6 @@
 
 **Cost.** One test of the type for each such call. It was not timed.
 
+**What failed.** The first form crashed a seeder's C2 if it knew that the receiver lacks the interface. The cast then ends in a trap, and C2 went on to parse the call. `faults/claims/known-receiver-without-the-interface-crashes-c2` shows that.
+
 **Test.** `faults/claims/to-string-through-a-lost-interface`.

@@ -35,6 +35,7 @@ final class CallChecks {
 
   private final Word caller = p.load(stream, 0);
   private final Word bci = p.load(parser, Unpublished.PARSE_BCI, 4);
+  private final Label checked = p.label();
   private final Label done = p.label();
 
   private CallChecks() {}
@@ -45,7 +46,6 @@ final class CallChecks {
 
   private long assemble() {
     Label virtual = p.label();
-    Label checked = p.label();
     Word view = p.call(Detours.callee(Hook.CALLED_METHOD), stream, willLink, p.argument(2));
     p.jumpIfZero(p.load(willLink, 0, 1), done);
     Word callee = p.load(view, Unpublished.CI_SUBJECT);
@@ -103,7 +103,8 @@ final class CallChecks {
         receiver,
         Kits.classOf(p, parser, named),
         failure);
-    p.jumpIfZero(p.load(failure, 0), done);
+    // A cast that is known to fail has no such path either: it has ended in a trap.
+    p.jumpIfZero(p.load(failure, 0), checked);
 
     Word saved = p.buffer(SAVED_STATE_BYTES);
     call(Unexported.PRESERVE_JVM_STATE_NEW, saved, parser, Word.ONE);
