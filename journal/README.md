@@ -9,7 +9,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Reviews of the stock JVM's sharing](hotspot-review.md)
 - [Why C2's own code was still slower](c2-steady-speed.md)
 - [Taking a start down towards its floor](down-to-the-floor.md)
-- [What is missing](what-is-missing.md)
+- [What is missing](what-is-missing.md), and [leads](leads.md)
 - [Machine code for the stock JVM: who compiles, and how things are named](hotspot-design.md) (*Graal*)
 - [Shared code is slower than C2's](hotspot-steady-speed.md) (*Graal*)
 - [Fuzzing the stock JVM's runtime](hotspot-fuzzing.md)

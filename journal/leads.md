@@ -1,0 +1,30 @@
+# Leads
+
+Model testers and authors left these. None has a script. The files in [reviews](reviews) have more.
+
+## The service
+
+- Under `checks.stall`, a seeder beside an agent that retransforms once saved 167 entries but not its hottest method. `Tap.take` can lose a record to `Redefined`.
+- ECJ stops a seeder, probably over `jrt-fs.jar`. So does `GroovyShell.evaluate`, over `/groovy/shell`. Such a seeder now withdraws its build's code too.
+- A deleted jar from outside the roots passes if it has the name of a root's archive.
+- A seeder's service runs for about 10 ms after its agents' last events.
+- The order of the jars in `lib/*` counts for an AOT cache, which may then not fit on another host. A helper's private arguments may not reach it under `ulimit -f 0`, or through a wrapper that redirects standard input.
+- A first process that is no JVM and never waits can still get zombies while the nodes are silent. A symbol's wrong address is believed if it lies inside its own section.
+
+## Seeding
+
+- No single class owns a seeder's state inside the agent.
+- The small runtime's `--while` command outlives SIGKILL. A starter that forks is missed if its own code is hot, or if `--auto-seed` chose it. A JVM that cannot seed and has a slow clock needs `--run`. `await` notices a cut list of runs only if a run that it judges is the list's last. A named seeder ends only the first round.
+
+## The cluster
+
+- `revoke` does not count an instance that has no connection. Outboxes of 5a990681 still follow a purge. `pin`, and a lift during a purge, are refused while votes are open.
+- `BackgroundFailure.ask` judges the room after the failure, so a disk that is full for a moment may stop a node. A failed flush outside a mend is not begun again while the node lacks tables. EIO on a pack's file left a node running once.
+- The recovery from a lost majority does not say to revoke again.
+- The metrics and inherited profiles see only 2 MiB of a service's status. Only the quotas limit a build's count of notes.
+- With a Helm `--timeout` under 4 minutes and no further command, a removal may act until its Job's deadline.
+- Four records of 5a990681, with 3, 5, 3 and 7 nodes, lost none of 51,581 saves. Those with 5 and 7 nodes had late answers, up to 2.9 and 5.5 s, on saturated cores.
+
+## The checks
+
+- With a load of over 200 on 32 cores, `MemoryIT` ran past its 30 s and `mounted-tomcat-base-counts-its-pages` past its 20 tries, each in two runs of two.
