@@ -5,6 +5,9 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## The stock JVM
 
+- [A seeder's exit](a-seeders-exit.md)
+- [The AOT key](aot-key.md)
+- [Which hooks put C2 into a state that HotSpot never does?](hooks-on-c2.md)
 - [Sharing C2's own code](c2-code.md)
 - [Reviews of the stock JVM's sharing](hotspot-review.md)
 - [Why C2's own code was still slower](c2-steady-speed.md)
@@ -59,6 +62,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## Claims and sharing
 
+- [Accounting for revoked code](accounting-for-revoked-code.md)
 - [The claim model and the ledger](claim-model.md)
 - [How a routine's claims are cut into parts](claim-parts.md)
 - [Waiting for initializers, or variants with barriers](barriers-or-waiting.md)
@@ -68,6 +72,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## The client and the wire
 
+- [One owner for the members](one-owner-for-the-members.md)
 - [Fetching a pack on a cold JVM](boot-path.md)
 - [The form of packs and the feed](pack-format.md)
 - [One catalog, with a budget](one-catalog.md)
@@ -80,6 +85,9 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## The nodes
 
+- [A change of members is tried before it is made](a-change-is-tried-first.md)
+- [The order of a service's builds](order-of-builds.md)
+- [Pages of a status](pages-of-a-status.md)
 - [A leaderless store](leaderless-store.md)
 - [Incarnations, old disks and slow links](incarnations.md)
 - [The rules of replication](replication.md)

@@ -6,7 +6,7 @@
 
 **Cause.** `Ending` reads the interpreter's count of calls to learn whether a signal came. A redefinition during that read counted as a yes, and the seeder's own reader moves the count of redefinitions as it starts. After a signal, such a seeder compiles nothing more.
 
-**Fix.** Both questions of `Ending` are asked again after a redefinition. The other places that catch `Redefined` already ask again, at once or in their next round. A `seed` for the cases that fails if nothing was saved is [a patch](../unfinished-fixes.md).
+**Fix.** Both questions of `Ending` are asked again after a redefinition. The other places that catch `Redefined` already ask again, at once or in their next round. The cases' `seed` now fails if nothing was saved.
 
 That stricter `seed` showed a second way at once, in three runs of the case out of three. After a redefinition, the seeder's probe tried again, got the record of the compile that its first try had begun, and called the JVM unsupported. It now compiles once more.
 
