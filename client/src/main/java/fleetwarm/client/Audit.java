@@ -9,7 +9,7 @@ import java.util.List;
  * passes it entries or a courier.
  */
 final class Audit {
-  /** A caller may poll {@code save}, so its question and the answer last this long. */
+  /** A caller may poll {@code save}, so an answer lasts this long, and is renewed meanwhile. */
   private static final int FRESH_MS = 2_000;
 
   private final Announcer announcer;
@@ -18,6 +18,8 @@ final class Audit {
   private boolean hasCode;
   private boolean hasLostCode;
   private long askedUntilNs = System.nanoTime();
+  private boolean isPolled;
+  private long polledNs;
   private long dueNs;
   private long freshUntilNs = System.nanoTime();
 
@@ -53,7 +55,10 @@ final class Audit {
   synchronized boolean hasPassed() {
     boolean hasPassed = !hasCode || Clock.msUntil(freshUntilNs) > 0;
     dueNs = isAsked() ? dueNs : System.nanoTime();
-    askedUntilNs = Clock.after(hasPassed ? 0 : FRESH_MS);
+    long gapMs = isPolled ? Clock.msSince(polledNs) : 0;
+    askedUntilNs = Clock.after(hasPassed ? 0 : FRESH_MS + 2 * gapMs);
+    isPolled = !hasPassed;
+    polledNs = System.nanoTime();
     freshUntilNs = System.nanoTime();
     return hasPassed;
   }
@@ -71,7 +76,7 @@ final class Audit {
     boolean passes = witnesses.areStillSaved(courier);
     synchronized (this) {
       if (passes && isAsked()) {
-        askedUntilNs = System.nanoTime();
+        dueNs = Clock.after(FRESH_MS / 2);
         freshUntilNs = Clock.after(FRESH_MS);
         backoff.reset();
       } else if (isAsked()) {

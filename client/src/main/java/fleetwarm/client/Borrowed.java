@@ -40,10 +40,6 @@ final class Borrowed {
     }
   }
 
-  synchronized void clear() {
-    loans.clear();
-  }
-
   synchronized int size() {
     return loans.size();
   }

@@ -191,8 +191,7 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */
   public List<Census> census(List<Address> asked) throws InterruptedException {
-    List<Link> chosen =
-        links.all().stream().filter(link -> asked.contains(link.place.exactly())).toList();
+    List<Link> chosen = linksTo(asked);
     Broadcast broadcast = new Broadcast(chosen, new Request.TakeCensus(), Clock.after(timeoutMs));
     List<Census> censuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
@@ -206,7 +205,7 @@ public final class CacheAdmin implements AutoCloseable {
   /** Asks these addresses for a build's instances, and tells why any gives no roll. */
   public List<Roll> rolls(List<Address> asked, Hash fingerprint, Consumer<String> problems)
       throws InterruptedException {
-    List<Link> chosen = links.all().stream().filter(link -> asked.contains(link.address)).toList();
+    List<Link> chosen = linksTo(asked);
     Broadcast broadcast =
         new Broadcast(chosen, new Request.TakeRoll(fingerprint), Clock.after(timeoutMs));
     List<Call> silent = new ArrayList<>(broadcast.calls());
@@ -225,6 +224,10 @@ public final class CacheAdmin implements AutoCloseable {
               : call.problem());
     }
     return rolls;
+  }
+
+  private List<Link> linksTo(List<Address> asked) {
+    return links.all().stream().filter(link -> asked.contains(link.place.exactly())).toList();
   }
 
   /** Retires a build unless it is pinned or revoked. */

@@ -45,7 +45,7 @@ final class Desk {
     lends = receiver instanceof Keeper;
     outbox = new Outbox(meters, publisherId, budgetBytes);
     reports = new Reports();
-    purges = new Purges(outbox, borrowed);
+    purges = new Purges(outbox);
     announcer = new Announcer();
     audit = new Audit(announcer);
     inbox = new Inbox(receiver, publisherId, meters, announcer);

@@ -5,13 +5,11 @@ final class Purges {
   static final long UNKNOWN = -1;
 
   private final Outbox outbox;
-  private final Borrowed borrowed;
   private long count = UNKNOWN;
   private boolean isOfASeeder;
 
-  Purges(Outbox outbox, Borrowed borrowed) {
+  Purges(Outbox outbox) {
     this.outbox = outbox;
-    this.borrowed = borrowed;
   }
 
   /** A seeder would only compile the same code again, so after a purge it publishes nothing. */
@@ -23,7 +21,6 @@ final class Purges {
   synchronized void learn(long told) {
     if (count != UNKNOWN && told > count) {
       outbox.refuseAll("the build was purged", isOfASeeder);
-      borrowed.clear();
     }
     count = Math.max(count, told);
   }

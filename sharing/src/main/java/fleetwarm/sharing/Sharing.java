@@ -280,7 +280,6 @@ public final class Sharing<W> {
     boolean isAllOut = true;
     for (int number = 0; number < routines.count(); number++) {
       isAllOut &= !isResting(number);
-      reliances.remove(number);
       Slot<W> slot = slot(number);
       Candidate<W> code = slot == null ? null : slot.installed();
       if (slot != null && code != null && code.isFromCache()) {
