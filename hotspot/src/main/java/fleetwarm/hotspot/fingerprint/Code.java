@@ -110,12 +110,7 @@ final class Code implements Roots {
   }
 
   private void addNamed(File named) throws IOException {
-    File folder = named.getParentFile();
-    Inode inode = folder == null ? null : Inode.at(folder);
-    if (folder != null && inode != null) {
-      noteIfNew(folder, inode);
-    }
-    noteNewLinkTo(named);
+    noteNewStepTo(named);
     if (!named.exists()) {
       deletions.noteAbsent(named);
     }
@@ -212,14 +207,14 @@ final class Code implements Roots {
     if (launch.start.isNew(file, inode)) {
       changed = file;
     } else if (inode.isLink()) {
-      noteNewLinkTo(file);
+      noteNewStepTo(file);
     }
   }
 
-  private void noteNewLinkTo(File file) {
-    File link = launch.start.newLinkTo(file);
-    if (link != null) {
-      changed = link;
+  private void noteNewStepTo(File file) {
+    File step = launch.start.newStepTo(file);
+    if (step != null) {
+      changed = step;
     }
   }
 

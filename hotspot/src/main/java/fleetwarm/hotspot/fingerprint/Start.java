@@ -79,16 +79,16 @@ final class Start implements Roots {
     return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
   }
 
-  /** A link that is newer than the JVM, in a path or in what its links lead to; or null. */
-  @Nullable File newLinkTo(File end) {
+  /** A new link or a moved folder, in a path or in what its links lead to; or null. */
+  @Nullable File newStepTo(File end) {
     List<File> paths = new ArrayList<>(List.of(end));
     for (int i = 0; i < paths.size() && i <= MOST_LINKS; i++) {
       for (File step = paths.get(i); step != null; step = step.getParentFile()) {
         Inode inode = steps.contains(step) ? null : Inode.at(step);
+        if (inode != null && !inode.isFile() && isNew(step, inode)) {
+          return step;
+        }
         if (inode != null && inode.isLink()) {
-          if (isNew(step, inode)) {
-            return step;
-          }
           paths.add(Inode.targetOf(step));
         }
       }
