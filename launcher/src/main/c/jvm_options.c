@@ -19,6 +19,7 @@ static void note_each(JvmOptions *jvm, List words, Note *note) {
 
 // A pipe can be read only once, and that is for the JVM to do.
 static void note_file(JvmOptions *jvm, const char *path, Syntax syntax, Note *note) {
+  jvm->has_unread_file |= !is_readable_file(path);
   if (is_readable_file(path) && jvm->open_files < MOST_OPEN_FILES) {
     jvm->open_files++;
     note_each(jvm, split_words(read_file(path, NULL), syntax), note);

@@ -20,7 +20,7 @@ typedef struct {
 
   bool runs_nothing, is_modular, limit_bars_agent, has_agents_module, has_agent, has_archive;
   bool has_loader, code_cache_is_small, may_vectorize, sets_avx, uses_aot, limits_metaspace;
-  bool may_have_security_manager, never_collects, has_heap_in_file;
+  bool may_have_security_manager, never_collects, has_heap_in_file, has_unread_file;
   bool tries_jdk_21;  // The switch that the class Agent describes.
   Obstacle obstacle;
 

@@ -117,10 +117,11 @@ void start_service(const char *home, const char *java, List command, const OwnOp
     count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
     // A probe has the seeder's variable too, and nothing to tell.
     if (own->seeds && !(own->is_inherited && is_beside_first_jvm())) {
+      const char *program = format("FLEETWARM_HELPER_PROGRAM=%s", join(jvm.program, " "));
+      if (jvm.program.count == 0 && jvm.has_unread_file) program = NULL;
       start_detached(ITEMS(java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home),
                            "fleetwarm.sharing.cli.CannotSeed", obstacle.why),
-                     ITEMS(format(HELPERS_WORDS "=%s", agent_words(own)),
-                           format("FLEETWARM_HELPER_PROGRAM=%s", join(jvm.program, " "))));
+                     ITEMS(format(HELPERS_WORDS "=%s", agent_words(own)), program));
     }
   }
   become(java, command.items);

@@ -24,7 +24,7 @@ public record BuildNotes(List<Note> notes) {
   private static final int MAX_PROGRAMS = 16;
   private static final int MAX_MILESTONES = 3;
 
-  /** Of runs that were started alike, only the latest word counts. */
+  /** Of runs that were started alike, only the latest word and final note count. */
   private static final int MAX_RUNS = 64;
 
   /** A run has several notes, and so may each of its twins. */
@@ -49,11 +49,12 @@ public record BuildNotes(List<Note> notes) {
 
   private static void keep(Note.Kind kind, Set<Note> sorted, List<Note> kept) {
     Set<String> topics = new HashSet<>();
+    Set<String> finished = new HashSet<>();
     for (Note note : sorted) {
       if (note.kind() == kind
           && kept.size() < MAX_NOTES
           && topics.size() < (kind == Note.Kind.RUN ? MAX_RUNS : mostOf(kind))
-          && topics.add(topicOf(note))
+          && isNews(note, topics, finished)
           && (kind != Note.Kind.SEEDED
               || topics.size() == 1
               || namedAtS(note.subject(), kept) >= 0)) {
@@ -74,6 +75,12 @@ public record BuildNotes(List<Note> notes) {
       case ATTACHED -> MAX_NOTES;
       case TRAITS, PROFILES -> 0;
     };
+  }
+
+  private static boolean isNews(Note note, Set<String> topics, Set<String> finished) {
+    Run run = Run.of(note);
+    boolean isFinal = run != null && run.state() == Run.State.SEEDED && finished.add(topicOf(note));
+    return topics.add(topicOf(note)) || isFinal;
   }
 
   private static String topicOf(Note note) {
@@ -183,7 +190,7 @@ public record BuildNotes(List<Note> notes) {
   /** Whether the list of runs is full and ends with this one, so that it may have been cut. */
   public boolean mayLackRunsBefore(Run run) {
     List<Note> runs = notes.stream().filter(note -> note.kind() == Note.Kind.RUN).toList();
-    return (runs.size() == MAX_RUNS || notes.size() == MAX_NOTES)
+    return (runs.size() >= MAX_RUNS || notes.size() == MAX_NOTES)
         && runs.indexOf(run.note()) == runs.size() - 1;
   }
 

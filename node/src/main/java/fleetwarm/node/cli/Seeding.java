@@ -113,7 +113,7 @@ final class Seeding {
       return verdict(cohort.get(0));
     } else if (verdicts.size() == 1) {
       Verdict only = verdicts.get(0);
-      return only.outcome == Outcome.SEEDED ? doubt(cohort).orElse(only) : only;
+      return only.outcome == Outcome.SEEDED && id.isEmpty() ? doubt(cohort).orElse(only) : only;
     }
     boolean isOver = verdicts.stream().allMatch(one -> one.outcome.compareTo(Outcome.OPEN) < 0);
     return new Verdict(
@@ -134,6 +134,8 @@ final class Seeding {
     return cohort.stream()
         .filter(report -> report.run.program().isEmpty() && report.run.turn() != 0)
         .filter(report -> report.build.notes().names().indexOf(name) == 0)
+        // A later seeder of that build, as of another cohort, has raised its order itself.
+        .filter(report -> report.build.notes().runs(name).get(0).equals(report.run))
         .filter(report -> report.build.notes().order(Milestone.NAMED) > named)
         .findFirst()
         .map(this::verdict)

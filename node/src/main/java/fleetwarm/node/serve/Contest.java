@@ -9,8 +9,10 @@ import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Run;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A build and cohort that gets seeders of its own, and what the store says of its seeding. */
@@ -41,10 +43,11 @@ record Contest(BuildId build, String cohort) {
   }
 
   private List<Run> runs(BuildNotes notes) {
+    Set<Long> turns = new HashSet<>(); // A run's last word comes first.
     return notes.notes().stream()
         .map(Run::of)
         .filter(Objects::nonNull)
-        .filter(run -> run.turn() != 0 && run.cohort().equals(cohort))
+        .filter(run -> run.turn() != 0 && run.cohort().equals(cohort) && turns.add(run.turn()))
         .toList();
   }
 

@@ -38,7 +38,8 @@ public final class CannotSeed {
     read(Arguments.ofAgent(System.getenv().getOrDefault(OPTIONS, "")), cache, evidence);
     cache.check();
     String program = System.getenv().getOrDefault(PROGRAM, "");
-    if (cache.name().isEmpty() || evidence.excludes(program)) {
+    boolean isKnown = System.getenv(PROGRAM) != null;
+    if (cache.name().isEmpty() || (isKnown && evidence.excludes(program))) {
       return;
     }
     // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
