@@ -19,7 +19,8 @@ static void *deliver(void *unused) {
   return NULL;
 }
 
-JNIEXPORT void JNICALL Java_Job_listen(JNIEnv *env, jclass type, jint threads, jint us, jboolean each) {
+JNIEXPORT void JNICALL Java_Job_listen(JNIEnv *env, jclass type, jint threads, jint us,
+                                       jboolean each) {
   (*env)->GetJavaVM(env, &vm);
   job = (*env)->NewGlobalRef(env, type);
   callback = (*env)->GetStaticMethodID(env, type, "onEvent", "()V");
