@@ -8,4 +8,6 @@
 
 **Fix.** Small packs and feeds have room of their own. A node is unready only if a small pack finds none.
 
+**What failed.** At first that room was counted from zero. On many cores the large pack was whole before the disk filled, and so had taken it. That is also why the case's control had often failed.
+
 **Test.** `faults/disk/one-large-pack-makes-a-node-unready`.

@@ -48,6 +48,10 @@ public final class Spool implements AutoCloseable {
   private final Set<FileChannel> files = ConcurrentHashMap.newKeySet();
   private final Set<SegmentFile> listed = ConcurrentHashMap.newKeySet();
   private long bytes;
+
+  /** What was written before the room ran out. Small packs and feeds come on top of that. */
+  private long bytesWithRoom;
+
   private long pausedUntilMs;
   private long starvedUntilMs;
   private long turnedAwayUntilMs;
@@ -100,7 +104,9 @@ public final class Spool implements AutoCloseable {
 
   private synchronized boolean hasRoom(Use use, long free) {
     long room = roomBytes(free);
-    boolean isAllowed = bytes < ALLOWANCE_BYTES + use.extraBytes && free > ALLOWANCE_BYTES;
+    bytesWithRoom = room > 0 ? bytes : Math.min(bytesWithRoom, bytes);
+    boolean isAllowed =
+        bytes < Math.max(ALLOWANCE_BYTES, bytesWithRoom) + use.extraBytes && free > ALLOWANCE_BYTES;
     long nowMs = clockMs.getAsLong();
     if (nowMs >= pausedUntilMs && (isAllowed || room > -use.extraBytes)) {
       return true;
