@@ -8,7 +8,7 @@
 #include "installation.h"
 #include "processes.h"
 
-#define LOG_ARGUMENTS "-Xlog:arguments::none"
+#define LOG_ARGUMENTS "-Xlog:arguments:stderr:none"
 #define USE_ANOTHER_JDK "Name a HotSpot JDK 25 in JAVA_HOME, such as Temurin's or Debian's"
 
 // What follows the label on its line, or NULL if the text has no such label.
