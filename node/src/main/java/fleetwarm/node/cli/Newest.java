@@ -34,6 +34,10 @@ final class Newest {
     newest.addAll(last(builds, build -> build.notes().lastNamedAtS()));
     newest.addAll(last(builds, Newest::lastTurn));
     newest.addAll(lastSaved(builds, build -> build.notes().firstSavedAtS()));
+    List<Build> finished =
+        builds.stream().filter(build -> build.notes().seededPercent() == 100).toList();
+    newest.addAll(last(finished, build -> build.notes().order(Milestone.SEEDED)));
+    newest.addAll(last(finished, Newest::lastTurn));
     return newest;
   }
 
