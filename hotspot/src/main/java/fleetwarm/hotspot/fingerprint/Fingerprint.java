@@ -88,11 +88,6 @@ public final class Fingerprint implements Supplier<Hash> {
     return changed;
   }
 
-  /** Reads nothing. */
-  public Withdrawal withdrawal() {
-    return new Withdrawal(launch.declared);
-  }
-
   /** The jars of agents, and what they have put on the boot class path. */
   public List<File> toolJars() {
     return launch.toolJars();

@@ -120,8 +120,6 @@ final class Monitor {
     long installed = installsIn(statistics);
     if (statistics.getOrDefault("revoked", 0).longValue() > 0) {
       return "is dropping its revoked code";
-    } else if (statistics.getOrDefault("withdrawn", 0).longValue() > 0) {
-      return "a seeder has withdrawn the code";
     } else if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
       return "most entries' claims fail";
     } else if (installed > 0) {

@@ -47,10 +47,7 @@ final class Work implements Monitor.Source {
     seeds = options.seed;
     wake = new Wake(instance);
     Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, NativeMemory.BUDGET_BYTES);
-    role =
-        options.seed
-            ? seeder(options, build, wiring)
-            : new Receiver(wiring, build.withdrawal(), instance.log);
+    role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
   }
 
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {

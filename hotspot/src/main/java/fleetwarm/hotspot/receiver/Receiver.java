@@ -3,13 +3,11 @@ package fleetwarm.hotspot.receiver;
 import fleetwarm.claims.Ledger;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.code.Header;
-import fleetwarm.hotspot.fingerprint.Withdrawal;
 import fleetwarm.hotspot.handover.Handover;
 import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnRequests;
-import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.install.Stopgaps;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.install.VmEvents;
@@ -27,7 +25,6 @@ import fleetwarm.hotspot.wire.Wire;
 import fleetwarm.sharing.Explanation;
 import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
-import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -71,8 +68,6 @@ public final class Receiver implements Role, Observer<World> {
   private static final long AT_WORK_NS = 3_000_000_000L;
   private static final long LONGEST_IDLING_NS = 600_000_000_000L;
 
-  private static final long WITHDRAWN_PAUSE_NS = 500_000_000;
-
   private final Loaders loaders = new Loaders();
   private final Totals totals = new Totals();
   private final MethodLookout unused = new MethodLookout();
@@ -84,8 +79,6 @@ public final class Receiver implements Role, Observer<World> {
   private final List<MethodSlot> wanted = new ArrayList<>();
   private final Sharing<World> sharing;
   private final Handover handover;
-  private final Withdrawal withdrawal;
-  private final PrintStream log;
   private World world = new World(new Vm(loaders));
   private int looks;
   private int arrivals;
@@ -100,12 +93,8 @@ public final class Receiver implements Role, Observer<World> {
   private boolean hasStopgaps;
   private boolean shrunk;
   private boolean redeployed;
-  private boolean isWithdrawn;
-  private boolean hasDroppedAll;
 
-  public Receiver(Sharing.Wiring wiring, Withdrawal withdrawal, PrintStream log) {
-    this.withdrawal = withdrawal;
-    this.log = log;
+  public Receiver(Sharing.Wiring wiring) {
     OwnRequests.spareC2(Wire.hasStubs());
     Tripwires.lay();
     sharing = Sharing.start(newLedger(), this, wiring, System.nanoTime());
@@ -125,8 +114,6 @@ public final class Receiver implements Role, Observer<World> {
       search.add(number, routine);
       arrivals++;
       pauses.hurry();
-    } else if (withdrawal.binds(text)) {
-      isWithdrawn = true;
     } else {
       losses.heat.hear(number, text);
     }
@@ -138,25 +125,6 @@ public final class Receiver implements Role, Observer<World> {
 
   @Override
   public long work(long nowNs) {
-    long pauseNs = isWithdrawn ? 0 : takeCode(nowNs);
-    return isWithdrawn ? takeNone() : pauseNs;
-  }
-
-  /** No routine is wanted again, so entries are only dropped as they come. */
-  private long takeNone() {
-    if (!hasDroppedAll) {
-      restart();
-      close();
-      SharedCode.dropAll();
-      hasDroppedAll = true;
-      log.println("fleetwarm: running no shared code, as ".concat(Withdrawal.CAUSE));
-    }
-    drain();
-    sharing.shrink();
-    return WITHDRAWN_PAUSE_NS;
-  }
-
-  private long takeCode(long nowNs) {
     long untilSampleNs = Long.MAX_VALUE;
     try {
       if (world.vm.isStale()) {
@@ -387,7 +355,6 @@ public final class Receiver implements Role, Observer<World> {
   @Override
   public void addStatistics(Map<String, Number> statistics) {
     totals.addTo(statistics);
-    statistics.put("withdrawn", isWithdrawn ? 1 : 0);
     handover.addStatistics(statistics);
   }
 

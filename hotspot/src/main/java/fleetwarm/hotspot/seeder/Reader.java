@@ -52,9 +52,6 @@ final class Reader implements Runnable {
   /** Whether a full heap has ended the thread. It could not have said so itself. */
   volatile boolean starved;
 
-  /** Whether the service has loaded a class from outside its build. */
-  volatile boolean hasMetStray;
-
   /** Whether C2 has compiled a method that is not the JDK's. */
   volatile boolean sawServiceCode;
 
@@ -219,7 +216,6 @@ final class Reader implements Runnable {
               tap.await(
                   finishing || draining ? HURRIED_MS : stage == Stage.DONE ? IDLE_MS : SWEEPING_MS);
           if (!classes.glance()) {
-            hasMetStray = true;
             tap.close();
             profiling.close();
             watchUntilTheEnd(classes);
@@ -241,7 +237,7 @@ final class Reader implements Runnable {
         }
       }
       handOver(profiling.phase() == Phase.OPENING ? Phase.SETTLED : profiling.phase());
-      hasMetStray = !classes.lookAtAll();
+      classes.lookAtAll();
     } finally {
       session.vm.release();
     }

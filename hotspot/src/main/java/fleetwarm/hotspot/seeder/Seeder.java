@@ -5,7 +5,6 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
-import fleetwarm.hotspot.fingerprint.Withdrawal;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Survey;
 import fleetwarm.hotspot.names.World;
@@ -17,6 +16,7 @@ import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Grade;
+import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.Evidence;
 import java.io.PrintStream;
@@ -66,7 +66,6 @@ public final class Seeder implements Role {
   private final Setup setup;
   private final Sharing<World> sharing;
   private final Reader reader;
-  private final Withdrawer withdrawer;
   private final Thread thread;
   private final Witness witness;
   private final AotTraining aot;
@@ -84,11 +83,13 @@ public final class Seeder implements Role {
 
   public Seeder(Setup setup, Sharing.Wiring wiring) {
     this.setup = setup;
-    withdrawer = new Withdrawer(setup.build.withdrawal());
     World unread = new World(new Vm(new Loaders()));
     sharing =
         Sharing.start(
-            Ledger.ofLastingClaims(unread, new JvmClaims()), withdrawer, wiring, System.nanoTime());
+            Ledger.ofLastingClaims(unread, new JvmClaims()),
+            new Observer<>() {},
+            wiring,
+            System.nanoTime());
     reader = new Reader(setup, wiring.wake());
     thread = new Thread(reader, "fleetwarm-reader");
     thread.setDaemon(true);
@@ -127,9 +128,6 @@ public final class Seeder implements Role {
     boolean isDrained = askedToDrain && !reader.drains;
     for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
-    }
-    if (reader.hasMetStray) {
-      withdrawer.withdraw(sharing, nowNs);
     }
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
@@ -172,9 +170,7 @@ public final class Seeder implements Role {
     if (evidence.isEmpty() || isSeeded) {
       return;
     }
-    if (withdrawer.hasHeard()) {
-      sharing.reportRun(State.FAILED, Withdrawal.CAUSE);
-    } else if (Steering.isStopped()) {
+    if (Steering.isStopped()) {
       sharing.reportRun(State.FAILED, "its compilers have stopped, as the code cache is full");
     } else if (!askedToDrain && !reader.drains) {
       askedToDrain = true;
@@ -277,9 +273,7 @@ public final class Seeder implements Role {
   }
 
   private void conclude(String evidence) {
-    if (withdrawer.hasHeard()) {
-      sharing.reportRun(State.FAILED, Withdrawal.CAUSE);
-    } else if (!reader.complete && (!askedToDrain || reader.drains)) {
+    if (!reader.complete && (!askedToDrain || reader.drains)) {
       sharing.reportRun(State.FAILED, "it ended before all that is hot was compiled");
     } else if (!isAllSaved()) {
       sharing.reportRun(State.FAILED, "it ended before all of its code was saved");

@@ -1,12 +1,9 @@
 package fleetwarm.hotspot.race;
 
-import fleetwarm.hotspot.fingerprint.Declared;
-import fleetwarm.hotspot.fingerprint.Withdrawal;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Sharing;
 import java.lang.instrument.Instrumentation;
-import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 
@@ -31,11 +28,7 @@ final class Storm {
 
   /** Returns how many installs it has waited for. Others race with an upset. */
   int run() throws Exception {
-    Receiver receiver =
-        new Receiver(
-            new Sharing.Wiring(cache, () -> {}),
-            new Withdrawal(new Declared(List.of(), List.of(), List.of())),
-            System.err);
+    Receiver receiver = new Receiver(new Sharing.Wiring(cache, () -> {}));
     repeat("receiver", 100_000, () -> receiver.work(System.nanoTime() + FAR_NS));
     repeat("caller", 10_000, () -> current.checkRoughly());
     repeat("collector", 20_000_000, System::gc);

@@ -17,7 +17,6 @@ public final class MetricsText {
           "waiting",
           "warm",
           "revoked",
-          "withdrawn",
           "publishes_queued",
           "publishes_spooled",
           "entries_held_bytes",

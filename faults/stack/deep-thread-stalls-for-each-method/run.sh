@@ -1,0 +1,31 @@
+#!/bin/sh
+# After a revoke, a thread that is deep in its stack but goes no deeper waits for C2 for each method of H2 in turn, and stalls for seconds.
+# shellcheck disable=SC2317
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+mvn -q -B dependency:copy -Dartifact=com.h2database:h2:2.3.232 -DoutputDirectory=lib >mvn.log 2>&1 || broken "$(tail mvn.log)"
+compile classes "$here/Deep.java"
+# Interpreted frames make the depth the same in each run.
+jvm="$jvm -Xss512k -XX:CompileCommand=quiet -XX:CompileCommand=exclude,Deep::descend -cp classes:lib/h2-2.3.232.jar"
+method=H2
+
+is_revoked() {
+  grep -q sleeps got && sleep 3 && "$launcher" revoke case >revoked 2>&1 && sleep 2
+}
+
+# runs_on TITLE LEVELS: it counts the thread's sleeps, since times depend on the machine's load.
+runs_on() {
+  : >got
+  instance_until is_revoked Deep "$2" 2000
+  "$launcher" revoke --lift case >lifted 2>&1 || broken "$(cat lifted)"
+  grep -qx 'exit 0' got || broken "$(cat got got.err)"
+  echo "== $1"
+  echo "expected: under 500 sleeps"
+  echo "got:      $(sed -n 2p got)"
+  [ "$(sed -n '2s/ .*//p' got)" -lt 500 ]
+}
+
+seed Deep 0 16000
+runs_on 'control: a shallow thread' 0 || broken "the control failed"
+runs_on 'a deep thread' 3400 || wrong=1
+exit "$wrong"
