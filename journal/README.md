@@ -31,6 +31,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [The classes and names that the agent brings](agents-classes-and-names.md)
 - [A compiled launcher](compiled-launcher.md)
 - [What the redesigns after ad5bf258 cost](cost-of-the-redesigns.md)
+- [What the fixes after 5a990681 cost](cost-of-the-fixes.md)
 - [The seeder profiles before it compiles](profile-first.md)
 - [Folding statics again](folding-statics.md)
 - [Exceptions with their frames, at C2's speed](faults-and-intrinsics.md)
