@@ -44,9 +44,6 @@
     <note-length file="lib/hotspot/heap.so"/>
     <note-length file="lib/hotspot/heap.so.21"/>
     <note-length file="conf/commands"/>
-    <note-length file="conf/java.options"/>
-    <note-length file="conf/profile.options"/>
-    <note-length file="conf/seeder.options"/>
     <echo file="${fleetwarm.home}/lib/hotspot/lengths" append="true" message="end${line.separator}"/>
     <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">
       <fileset dir="${fleetwarm.home}" includes="lib/instance.jar,conf/instance.options"/>

@@ -9,7 +9,7 @@ Model testers and authors left these. None has a script. The files in [reviews](
 - A deleted jar from outside the roots passes if it has the name of a root's archive.
 - A seeder's service runs for about 10 ms after its agents' last events.
 - The order of the jars in `lib/*` counts for an AOT cache, which may then not fit on another host. A helper's private arguments may not reach it under `ulimit -f 0`, or through a wrapper that redirects standard input.
-- A first process that is no JVM and never waits can still get zombies while the nodes are silent. A symbol's wrong address is believed if it lies inside its own section.
+- A symbol's wrong address is believed if it lies inside its own section.
 
 ## Seeding
 

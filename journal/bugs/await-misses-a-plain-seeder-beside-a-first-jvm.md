@@ -1,19 +1,13 @@
-# await-misses-a-plain-seeder-beside-a-first-jvm (open)
+# `await` missed a plain seeder beside a first JVM
 
-**Found by** a model.
+**Found by** a model reviewer, on [an earlier fix](plain-probes-leave-zombies.md).
 
-**Shows as.** Where a container's first process is a JVM, such as a CI agent, a seeder that runs as plain java does not tell await, which waits for its timeout.
+**Showed as.** Where a container's first process was a JVM, such as a CI agent, `await` timed out and did not say why the seeder could not seed.
 
-Class: P (another broken promise)
+**Cause.** To leave no zombies there, the launcher took each JVM that had `--seed` from the variable for a probe.
 
-Takes: an unusual setting or program
+**Fix.** It asks `CannotSeed` whether this is the program that `--program` names, and waits for that answer, which needs no node. Without `--program`, a probe is a process that does not descend from the container's first.
 
-Promise: D11, `await` fails sooner, with the reason, if the seeder cannot seed
+**Cost.** A plain probe in such a seeder's container waits for one small JVM. A seeder that cannot seed leaves one zombie there.
 
-Shows: Under a first process that is a JVM, `await` times out with "no seeder has reported", though the seeder matches its `--program`. Under a shell, and in 5a990681, it gives the cause.
-
-Cause: Since 3431db4a, `start_service` takes every such JVM with `--seed` in `FLEETWARM_OPTIONS` for a probe.
-
-**Fix.** None yet.
-
-**Test.** `faults/seeding/await-misses-a-plain-seeder-beside-a-first-jvm`, which is expected to fail.
+**Test.** `faults/seeding/await-misses-a-plain-seeder-beside-a-first-jvm`, which failed before the fix.

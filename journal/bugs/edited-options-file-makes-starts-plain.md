@@ -1,19 +1,13 @@
-# edited-options-file-makes-starts-plain (open)
+# An edited file of options made every start plain
 
-**Found by** a model.
+**Found by** a model reviewer, on [an earlier fix](empty-files-of-the-installation-stop-the-start.md).
 
-**Shows as.** If conf/seeder.options is edited to be shorter and has no final newline, every instance runs as plain java, though none reads that file.
+**Showed as.** With a `conf/seeder.options` that was shorter than ours and had no final newline, each instance ran as plain `java`, though none reads that file.
 
-Class: P (another broken promise)
+**Cause.** The launcher guessed from the length that the file had been cut.
 
-Takes: an unusual setting or program
+**Fix.** The guess is deleted. A start looks only at the files that it reads. If one ends within a line, the JVM is asked whether it takes those options, by `-Xinternalversion`, which ends it before it has a heap or an agent.
 
-Promise: L1, a service starts on shared code
+**Cost.** One short process for each such file that lacks its final newline.
 
-Shows: Each start says that the file is cut short, and runs as plain java. With a final newline, and in 5a990681, the agent starts.
-
-Cause: Since 3431db4a, `is_whole` takes such an edit for a cut, and is asked also of files that this start does not read.
-
-**Fix.** None yet.
-
-**Test.** `faults/launcher/edited-options-file-makes-starts-plain`, which is expected to fail.
+**Test.** `faults/launcher/edited-options-file-makes-starts-plain`, which failed before the fix.

@@ -1,19 +1,15 @@
-# full-job-quota-blocks-helm (open)
+# A full quota of Jobs blocked Helm
 
-**Found by** a model.
+**Found by** a model reviewer, on [an earlier fix](failed-helm-shrink-removes-members-later.md).
 
-**Shows as.** In a namespace whose quota of Jobs is used up, helm upgrade, rollback and uninstall all fail, though no member is to be removed.
+**Showed as.** With `count/jobs.batch` used up, each upgrade, rollback and uninstall failed.
 
-Class: P (another broken promise)
+**Cause.** Each made a Job with no pod, only so that Helm would first delete a removal's Job of that name.
 
-Takes: an unusual setting or program
+**Fix.** A service account of the release owns the removal's Job, and Kubernetes ends the Job when that goes. An uninstall deletes it anyway. A rollback, and an upgrade that finds such a Job, have Helm make the account anew. Looking for the Job is not enough, since a rollback runs the hooks that were stored with an earlier revision.
 
-Promise: O37 and O40 take it that `helm upgrade` works; the manual asks a quota only for room for the resources of a Job
+A removal in the very upgrade that brings the account is owned by the StatefulSet. If it fails, the next upgrade still replaces it by a Job with no pod.
 
-Shows: With `count/jobs.batch` used up, an upgrade that changes nothing, a rollback and an uninstall all fail. With room, and in 5a990681, they pass.
+**Cost.** One more service account, which has no rights.
 
-Cause: Since fb423bcf, each of them creates a Job with no pod as a hook, also when there is no removal to end.
-
-**Fix.** None yet.
-
-**Test.** `faults/cluster/full-job-quota-blocks-helm`, which is expected to fail.
+**Test.** `faults/cluster/full-job-quota-blocks-helm`, which failed before the fix. `failed-removal-outlives-the-next-helm-command` tries each command after a failed removal.

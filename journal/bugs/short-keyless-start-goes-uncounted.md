@@ -1,19 +1,13 @@
-# short-keyless-start-goes-uncounted (open)
+# A short job with no key went uncounted
 
-**Found by** a model.
+**Found by** a model reviewer, on [an earlier fix](bad-key-file-goes-uncounted.md).
 
-**Shows as.** A short job whose key file is missing is not counted as a plain start.
+**Showed as.** No node counted a job that had no key file and ended at once.
 
-Class: P (another broken promise)
+**Cause.** The count had moved to the agent's thread, and the JVM exited first.
 
-Takes: an unusual setting or program
+**Fix.** The launcher has the start counted if the key's file is missing, unreadable, empty or a folder, and tells the agent so. The agent counts every other one, so neither guesses what the other did. A job that ends at once is still not counted if its file holds a text that is no key: only the agent reads keys, and an exit does not wait for a node.
 
-Promise: O36, plain starts are counted by service and cause
+**Cost.** Such a start waits for one exchange with a node, and 50 ms at most.
 
-Shows: None of three jobs that end at once is counted. Jobs of 3 s are, and so are all in 5a990681.
-
-Cause: Since 3431db4a, the agent's thread counts a missing key in place of the launcher, and the JVM exits first.
-
-**Fix.** None yet.
-
-**Test.** `faults/launcher/short-keyless-start-goes-uncounted`, which is expected to fail.
+**Test.** `faults/launcher/short-keyless-start-goes-uncounted`, which failed before the fix.

@@ -25,13 +25,32 @@ metadata:
   annotations: {helm.sh/resource-policy: keep}
 data: {count: {{ quote $count }}}
 ---
-# This Job has no pod. Helm deletes the Job of that name before it makes this one, which ends a failed upgrade's removal.
+{{- $remove := print $name "-remove" }}
+{{- $owner := lookup "v1" "ServiceAccount" $.Release.Namespace $remove }}
+{{- $left := and (not $shrinks) (lookup "batch/v1" "Job" $.Release.Namespace $remove) }}
+# No pod uses this account. It owns a removal's Job, so deleting it ends a failed upgrade's removal.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ $remove }}
+---
+# Helm deletes the account to make way for this hook, and later makes it anew.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ $remove }}
+  annotations:
+    helm.sh/hook: pre-rollback{{ if and $left $owner }},pre-upgrade{{ end }}
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+{{- if and $left (not $owner) }}
+---
+# A removal that began before there was such an account makes way for this Job, which has no pod.
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $name }}-remove
+  name: {{ $remove }}
   annotations:
-    helm.sh/hook: pre-rollback,pre-delete{{ if not $shrinks }},pre-upgrade{{ end }}
+    helm.sh/hook: pre-upgrade
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 spec:
   completions: 0
@@ -43,6 +62,7 @@ spec:
         - name: none
           image: {{ quote $.Values.image }}
           {{- include "fleetwarm.jobContainer" $ | nindent 10 }}
+{{- end }}
 {{- if or $shrinks $grows }}
 {{- $seconds := ternary (int (($.Values.jobs).removalSeconds | default 240)) 4500 $shrinks }}
 ---
@@ -50,7 +70,11 @@ apiVersion: batch/v1
 kind: Job
 metadata:
   {{- if $shrinks }}
-  name: {{ $name }}-remove
+  name: {{ $remove }}
+  {{- with $owner | default (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name) }}
+  ownerReferences:
+    - {apiVersion: {{ .apiVersion }}, kind: {{ .kind }}, name: {{ quote .metadata.name }}, uid: {{ quote .metadata.uid }}}
+  {{- end }}
   annotations:
     helm.sh/hook: pre-upgrade
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded

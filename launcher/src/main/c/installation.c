@@ -7,6 +7,7 @@
 #include "processes.h"
 
 #define MOVE "Move fleetwarm to a folder with a plain name"
+#define CUT_SHORT "a file of the installation is missing or cut short"
 #define REINSTALL "Install fleetwarm again"
 
 const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar", home); }
@@ -33,15 +34,6 @@ static Obstacle obstacle_in_path(const char *agent) {
   return NO_OBSTACLE;
 }
 
-// A user may edit a file in conf, and one that has lost only whole lines stops no JVM.
-static bool is_whole(const char *path, size_t built_length) {
-  size_t length;
-  const char *bytes = read_file(path, &length);
-  if (!MATCHES(path, "*.options")) return length == built_length;
-  return is_readable_file(path) &&
-         (length >= built_length || length == 0 || bytes[length - 1] == '\n');
-}
-
 // The JVM would stop in an installation whose copying was broken off.
 static Obstacle missing_file(const char *home) {
   const char *path = format("%s/lib/hotspot/lengths", home);
@@ -49,11 +41,11 @@ static Obstacle missing_file(const char *home) {
   bool are_whole = lengths.count > 0 && equal(lengths.items[lengths.count - 1], "end");
   for (size_t i = 0; are_whole && i + 1 < lengths.count; i++) {
     path = format("%s/%s", home, after(lengths.items[i], ' '));
-    are_whole = is_whole(path, strtoul(lengths.items[i], NULL, 10));
+    size_t length;
+    read_file(path, &length);
+    are_whole = length == strtoul(lengths.items[i], NULL, 10);
   }
-  return are_whole ? NO_OBSTACLE
-                   : OBSTACLE("a file of the installation is missing or cut short", path,
-                              .remedy = REINSTALL);
+  return are_whole ? NO_OBSTACLE : OBSTACLE(CUT_SHORT, path, .remedy = REINSTALL);
 }
 
 Obstacle obstacle_in_installation(const char *home) {
@@ -61,4 +53,23 @@ Obstacle obstacle_in_installation(const char *home) {
   if (!obstacle.why) obstacle = missing_file(home);
   obstacle.cause = "installation";
   return obstacle;
+}
+
+// The JVM prints this version once it has read the options before it, and then ends.
+static bool takes_options_in(const char *java, const char *path) {
+  Answer told =
+      ask(ITEMS(java, "-XX:+UnlockDiagnosticVMOptions", "-XX:+UnlockExperimentalVMOptions",
+                format("@%s", path), "-Xinternalversion"),
+          ERRORS_IN_OUTPUT);
+  // Of "-XX:..." only "-X" may be left, for which java prints its help and succeeds.
+  return told.succeeded && !MATCHES(read_file(path, NULL), "-X", "*[ \n]-X");
+}
+
+Obstacle obstacle_in_options_file(const char *java, const char *path) {
+  const char *text = read_file(path, NULL);
+  bool ends_in_a_line = *text && !MATCHES(text, "*\n");
+  if (is_readable_file(path) && (!ends_in_a_line || takes_options_in(java, path))) {
+    return NO_OBSTACLE;
+  }
+  return OBSTACLE(CUT_SHORT, path, .remedy = REINSTALL, .cause = "installation");
 }

@@ -6,3 +6,6 @@
 const char *agent_in(const char *home);
 
 Obstacle obstacle_in_installation(const char *home);
+
+// For a file in conf, which a user may have edited. If it ends within a line, that java is asked.
+Obstacle obstacle_in_options_file(const char *java, const char *path);

@@ -5,6 +5,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/time.h>
 #include <unistd.h>
 #ifdef __GLIBC__
@@ -49,6 +50,14 @@ static const char *key_file_in(const char *words) {
   const char *config = variable("XDG_CONFIG_HOME");
   if (!*config && *variable("HOME")) config = format("%s/.config", variable("HOME"));
   return *named || !*config ? named : format("%s/fleetwarm/fleet.key", config);
+}
+
+// A pipe can be read only once, and whether a text is a key is for the agent to say.
+bool has_no_key(const char *words) {
+  const char *path = key_file_in(words);
+  struct stat file;
+  return *path && (euidaccess(path, R_OK) != 0 || stat(path, &file) != 0 || S_ISDIR(file.st_mode) ||
+                   (S_ISREG(file.st_mode) && !*read_file(path, NULL)));
 }
 
 // The name is the one part of a key that is no secret.

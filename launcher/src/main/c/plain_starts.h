@@ -2,11 +2,16 @@
 // works, and its container may have no room for a second, so a small process of ours does it.
 #pragma once
 
+#include <stdbool.h>
+
 // The launcher's first word in that process.
 #define COUNT_PLAIN "--count-plain"
 
 // Starts that process if a cache is named, as start_unseen does. "words" are the agent's options.
 void count_plain_start(const char *home, const char *cause, const char *words);
+
+// Whether there is nothing to read in the place of the key.
+bool has_no_key(const char *words);
 
 // That process's work. It tells the first node that listens, and ends within half a minute.
 void tell_a_node(const char *cause, const char *words);

@@ -126,6 +126,27 @@ bool is_beside_first_jvm(void) {
                            strstr(read_file("/proc/1/maps", NULL), "/libjvm.so"));
 }
 
+// A process's state, its parent and so on. Its name, which comes before, may have any letters.
+static const char *facts_of(const char *process) {
+  const char *end_of_name = strrchr(read_file(format("/proc/%s/stat", process), NULL), ')');
+  return end_of_name ? after(end_of_name, ' ') : "";
+}
+
+bool has_entered_container(void) {
+  const char *process = "self";
+  while (!MATCHES(process, "", "0", "1")) process = before(after(facts_of(process), ' '), ' ');
+  return equal(process, "0");
+}
+
+static bool has_left_a_zombie(void) {
+  List children = split(read_file("/proc/1/task/1/children", NULL), ' ');
+  for (size_t i = 0; i < children.count; i++) {
+    const char *facts = read_file(format("/proc/%s/stat", children.items[i]), NULL);
+    if (MATCHES(facts, "* (fleetwarm) Z *")) return true;
+  }
+  return false;
+}
+
 void start_unseen(const char *const *command, const char *const *variables, int longest_ms) {
   int adopts = 0;
   prctl(PR_GET_CHILD_SUBREAPER, &adopts);
@@ -140,8 +161,9 @@ void start_unseen(const char *const *command, const char *const *variables, int 
   long long end_ms = now_ms() + longest_ms;
   while (child > 0 && waitpid(child, NULL, WNOHANG) == 0) {
     if (now_ms() >= end_ms) {
-      if (!would_jvm_adopt) break;
+      if (!would_jvm_adopt && !has_left_a_zombie()) break;
       kill(child, SIGKILL);
+      status_of(child);
     }
     usleep(500);
   }

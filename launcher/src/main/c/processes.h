@@ -33,8 +33,12 @@ void start_detached(const char *const *command, const char *const *variables);
 // adopted, so each orphan would stay a zombie.
 bool is_beside_first_jvm(void);
 
+// Whether this process does not descend from the first, as after "docker exec".
+bool has_entered_container(void);
+
 // Starts a short command, and leaves this process no child. It waits so long for the command's end,
-// as whoever adopts an orphan may never reap it. Then it ends the command, if a JVM would adopt it.
+// as whoever adopts an orphan may never reap it. Then it ends the command, if a JVM would adopt it,
+// or if the first process has not reaped an earlier one.
 void start_unseen(const char *const *command, const char *const *variables, int longest_ms);
 
 // Puts /dev/null, if there is one, in that descriptor's place.

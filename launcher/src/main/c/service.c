@@ -63,9 +63,10 @@ static bool may_widen_profiles(const JvmOptions *jvm, const OwnOptions *own) {
 
 // From the first to the agent, AddedOptions hides these from a child JVM that copies the options.
 static void add_our_options(List *command, const char *home, const Jdk *jdk, JvmOptions *jvm,
-                            const OwnOptions *own, bool doubles_stacks) {
+                            const OwnOptions *own, bool doubles_stacks, bool is_keyless) {
   ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));
   if (own->must_be_right) ADD(command, "-Dfleetwarm.strict=");
+  if (is_keyless) ADD(command, "-Dfleetwarm.counted=");
   if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
@@ -96,16 +97,44 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
   ADD(&command, given.items[0]);
   bool doubles_stacks = can_double_stacks(jvm);
   List rest = doubles_stacks ? move_stack_sizes(&command, given, jvm) : given;
-  add_our_options(&command, home, &jdk, jvm, own, doubles_stacks);
+  bool is_keyless = !own->examines && has_no_key(agent_words(own));
+  add_our_options(&command, home, &jdk, jvm, own, doubles_stacks, is_keyless);
+  for (size_t i = 1; i < command.count; i++) {
+    if (*command.items[i] == '@') obstacle = obstacle_in_options_file(java, command.items[i] + 1);
+    if (obstacle.why) return obstacle;
+  }
   add_all(&command, rest.items + 1);
   if (strlen(join(given, " ")) < VISIBLE_BYTES && strlen(join(command, " ")) + 1 >= VISIBLE_BYTES) {
     return OBSTACLE(
         "our options would take the command line past the 4 KiB that ProcessHandle reads",
         .remedy = "Put some of yours in an @file");
   }
+  // The agent waits for the key, but a short job would end before it has told a node.
+  if (is_keyless) count_plain_start(home, "key", agent_words(own));
   return OBSTACLE("the system does not start java with our options",
                   try_to_become(java, (own->examines ? for_examination(command) : command).items),
                   .remedy = "See whether that java runs by itself");
+}
+
+static void tell_await(const char *home, const char *java, const JvmOptions *jvm,
+                       const OwnOptions *own, const char *why) {
+  const char *words = agent_words(own);
+  List teller = {0}, variables = {0};
+  ADD(&teller, java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home),
+      "fleetwarm.sharing.cli.CannotSeed");
+  ADD(&variables, format(HELPERS_WORDS "=%s", words));
+  if (jvm->program.count > 0 || !jvm->has_unread_file) {
+    ADD(&variables, format("FLEETWARM_HELPER_PROGRAM=%s", join(jvm->program, " ")));
+  }
+  // Each probe has the seeder's variable too, and here its teller would stay a zombie.
+  if (own->is_inherited && is_beside_first_jvm()) {
+    bool is_probe = MATCHES(format(";%s", words), "*;--program=*")
+                        ? !ask_with(teller.items, variables.items).succeeded
+                        : has_entered_container();
+    if (is_probe) return;
+  }
+  ADD(&teller, why);
+  start_detached(teller.items, variables.items);
 }
 
 void start_service(const char *home, const char *java, List command, const OwnOptions *own) {
@@ -115,14 +144,7 @@ void start_service(const char *home, const char *java, List command, const OwnOp
     if (own->examines) refuse(obstacle);
     say(format("running as plain java: %s. %s.", in_words(obstacle), obstacle.remedy));
     count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
-    // A probe has the seeder's variable too, and nothing to tell.
-    if (own->seeds && !(own->is_inherited && is_beside_first_jvm())) {
-      const char *program = format("FLEETWARM_HELPER_PROGRAM=%s", join(jvm.program, " "));
-      if (jvm.program.count == 0 && jvm.has_unread_file) program = NULL;
-      start_detached(ITEMS(java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home),
-                           "fleetwarm.sharing.cli.CannotSeed", obstacle.why),
-                     ITEMS(format(HELPERS_WORDS "=%s", agent_words(own)), program));
-    }
+    if (own->seeds) tell_await(home, java, &jvm, own, obstacle.why);
   }
   become(java, command.items);
 }

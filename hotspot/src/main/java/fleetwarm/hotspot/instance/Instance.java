@@ -68,6 +68,9 @@ public final class Instance implements Runnable {
   /** The JVM's, with those that the launcher has added. */
   private final List<String> arguments;
 
+  /** Whether the launcher has had this start counted, for lack of a key. */
+  private final boolean isCounted = System.clearProperty("fleetwarm.counted") != null;
+
   /** As they were before the service could change them. */
   private final Properties properties = (Properties) System.getProperties().clone();
 
@@ -301,7 +304,7 @@ public final class Instance implements Runnable {
   private void countPlainStart(String cause) {
     Options options = given;
     SignOfLife life = awaited;
-    if (options != null && life != null) {
+    if (options != null && life != null && !isCounted) {
       PlainStart.count(cause, options.cache, life);
     }
   }

@@ -30,7 +30,10 @@ public final class CannotSeed {
 
   private CannotSeed() {}
 
-  /** Takes the reason, and needs the {@link #variables}. */
+  /**
+   * Takes the reason, and needs the {@link #variables}. With no reason it tells nothing, and its
+   * status is 0 if it would.
+   */
   public static void main(String[] words) throws UsageException, IOException, InterruptedException {
     long startedAtMs = startedAtMs();
     CacheOptions cache = new CacheOptions();
@@ -40,6 +43,8 @@ public final class CannotSeed {
     String program = System.getenv().getOrDefault(PROGRAM, "");
     boolean isKnown = System.getenv(PROGRAM) != null;
     if (cache.name().isEmpty() || (isKnown && evidence.excludes(program))) {
+      System.exit(1);
+    } else if (words.length == 0) {
       return;
     }
     // Such a JVM may have no fingerprint, so all these notes go to one build with no code.
