@@ -1,13 +1,13 @@
-# killed-guests-seeder-leaves-its-command (open)
+# A killed seeder of the small runtime leaves its command
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A seeder of the small runtime that gets SIGKILL leaves the command of --while running.
+**Showed as.** After SIGKILL, the command of `--while` ran on.
 
-Class D. After a SIGKILL or a crash of a small runtime's seeder, the command of `--while` runs on.
+**Cause.** Only the seeder's exit stopped it.
 
-Cause: only the seeder's exit stops it, in `app/Witness`. The stock JVM's fix needs a process group, which `ProcessBuilder` cannot make.
+**Fix.** Both runtimes start it through `Evidence.shell`, which sends SIGTERM to its process group when the seeder's end of a pipe closes. The small runtime gets that group from `setsid`.
 
-**Fix.** None yet.
+**Cost.** Two idle shells. `--while` in the small runtime needs `setsid`, which util-linux and BusyBox have, and its command has no controlling terminal. The case failed before the fix.
 
-**Test.** `faults/seeding/killed-guests-seeder-leaves-its-command`, which is expected to fail.
+**Test.** `faults/seeding/killed-guests-seeder-leaves-its-command`.

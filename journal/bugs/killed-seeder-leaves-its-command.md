@@ -6,7 +6,7 @@
 
 **Cause.** Only the seeder's exit stopped it.
 
-**Fix.** The command's shell waits on a pipe whose other end only the seeder holds, and sends SIGTERM to its group when that closes. The small runtime's command has no group of its own, and still runs on.
+**Fix.** The command's shell waits on a pipe whose other end only the seeder holds, and sends SIGTERM to its group when that closes.
 
 **Cost.** One more idle shell while the command runs.
 

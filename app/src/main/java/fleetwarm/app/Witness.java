@@ -4,6 +4,8 @@ import fleetwarm.app.tiering.Seeding;
 import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.cli.Evidence;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the evidence for a named instance's traffic, which {@code await} needs. */
@@ -24,9 +26,9 @@ final class Witness implements Runnable {
   void start() throws IOException {
     seeding.report(State.WAITING, evidence.source());
     if (!evidence.command().isEmpty()) {
-      // Standard input and output are the guest's.
-      String script = "exec </dev/null >&2\n" + evidence.command();
-      command = new ProcessBuilder("/bin/sh", "-c", script).inheritIO().start();
+      ProcessBuilder inItsOwnGroup = new ProcessBuilder("setsid");
+      inItsOwnGroup.command().addAll(evidence.shell());
+      command = inItsOwnGroup.redirectError(Redirect.INHERIT).start();
       listener.setDaemon(true);
       listener.start();
     }
@@ -36,13 +38,17 @@ final class Witness implements Runnable {
   @Override
   public void run() {
     try {
-      Process started = command;
-      int status = started == null ? 1 : started.waitFor();
-      if (status == 0) {
+      Process started = Objects.requireNonNull(command);
+      int ended = started.waitFor();
+      String told = started.inputReader().readLine();
+      if ("0".equals(told)) {
         seeding.vouch(evidence.source());
       } else {
+        String status = told != null ? told : "" + ended;
         seeding.report(State.FAILED, "its --while command ended with the status " + status);
       }
+    } catch (IOException e) {
+      seeding.report(State.FAILED, "the status of its --while command is lost: " + e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -78,10 +84,12 @@ final class Witness implements Runnable {
       seeding.report(State.FAILED, "it failed before its code was saved");
     }
     Process started = command;
-    if (started != null && started.isAlive()) {
-      var descendants = started.descendants().toList();
-      started.destroy();
-      descendants.forEach(ProcessHandle::destroy);
+    try {
+      if (started != null) {
+        started.getOutputStream().close();
+      }
+    } catch (IOException e) {
+      // The exit closes it too.
     }
   }
 }

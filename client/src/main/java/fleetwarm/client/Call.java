@@ -326,14 +326,14 @@ final class Call implements Runnable {
     return !Resolver.isLiteral(link.address.host());
   }
 
-  private synchronized boolean isAborted() {
+  synchronized boolean isAborted() {
     return aborted;
   }
 
   private @Nullable String lookUp() throws IOException {
     lookingUp = true;
     try {
-      return link.nextTarget(tried);
+      return link.nextTarget(this, tried);
     } finally {
       lookingUp = false;
     }

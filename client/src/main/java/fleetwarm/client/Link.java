@@ -1,6 +1,8 @@
 package fleetwarm.client;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,42 +89,55 @@ final class Link implements Runnable {
   }
 
   /** Looks its name up. Returns the address to connect to, unless all were tried. */
-  @Nullable String nextTarget(List<String> tried) throws IOException {
-    // Each inquiry has new links, and would leave one more thread in a lookup that hangs.
-    while (isOfAnInquiry && place.host == null && place.lookups.get() > 0) {
-      if (!isOpenAfter(LOOKUP_POLL_MS)) {
-        throw new IOException("the name lookup hangs");
-      }
-    }
-    place.lookups.incrementAndGet();
-    try {
-      return lookUp(tried);
-    } finally {
-      place.lookups.decrementAndGet();
-    }
-  }
-
-  private synchronized boolean isOpenAfter(int ms) {
-    Threads.await(this, ms);
-    return !closed;
-  }
-
-  private @Nullable String lookUp(List<String> tried) throws IOException {
+  @Nullable String nextTarget(Call call, List<String> tried) throws IOException {
     Bearings bearings = network.bearings;
     if (place.host == null) {
-      String next = route.next(tried);
-      isSplit = bearings.resolved(place, route.known());
-      return next;
+      List<String> found =
+          Resolver.isLiteral(address.host())
+              ? network.resolver.resolve(address.host(), List.of())
+              : awaitLookup(call);
+      isSplit = bearings.resolved(place, found);
+      return route.next(found, tried);
     } else if (!tried.isEmpty()) {
       return null;
     }
     try {
-      List<String> failed = bearings.failedHostsOf(address);
-      bearings.resolved(place, network.resolver.resolve(address.host(), failed));
+      List<String> found = lookUpAlone(bearings.failedHostsOf(address));
+      if (found != null) {
+        bearings.resolved(place, found);
+      }
     } catch (IOException noNameService) {
       // The host is known, and its answer will say whose it is.
     }
     return place.host;
+  }
+
+  /** Links come and go, and each would leave one more thread in a lookup that hangs. */
+  @SuppressWarnings("ReferenceEquality")
+  private List<String> awaitLookup(Call call) throws IOException {
+    List<String> before = place.found;
+    while (place.found == before) {
+      if (lookUpAlone(route.suspects()) == null) {
+        if (call.isAborted() || call.overdue()) {
+          throw new SocketTimeoutException("the name lookup hangs");
+        }
+        Threads.sleep(LOOKUP_POLL_MS);
+      }
+    }
+    return place.found;
+  }
+
+  /** Returns null if another thread is at it. */
+  private @Nullable List<String> lookUpAlone(List<String> failed) throws IOException {
+    if (!place.lookups.compareAndSet(0, 1)) {
+      return null;
+    }
+    try {
+      place.found = new ArrayList<>(network.resolver.resolve(address.host(), failed));
+      return place.found;
+    } finally {
+      place.lookups.set(0);
+    }
   }
 
   /** Notes how long after its request an answer began. */

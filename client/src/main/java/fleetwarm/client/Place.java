@@ -1,6 +1,7 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Sender;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,11 @@ final class Place {
   /** One of the several hosts of that name, or null if the name has only one. */
   final @Nullable String host;
 
-  /** How many threads are looking its name up. Any thread may touch this. */
+  /** How many threads are looking its name up, which is at most one. Any thread may touch this. */
   final AtomicInteger lookups = new AtomicInteger();
+
+  /** What the last lookup that worked has found, as a new list each time. Any thread may too. */
+  volatile List<String> found = List.of();
 
   /** Who has last answered here. */
   @Nullable Sender heard;

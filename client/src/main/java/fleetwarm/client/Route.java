@@ -29,9 +29,13 @@ final class Route {
 
   /** Looks the host up. Returns the most promising address that was not tried, if there is one. */
   @Nullable String next(List<String> tried) throws IOException {
+    return next(resolver.resolve(host, suspects()), tried);
+  }
+
+  /** The same among those that a lookup has just found. */
+  @Nullable String next(List<String> literals, List<String> tried) {
     List<String> failed = suspects();
     String best = null;
-    List<String> literals = resolver.resolve(host, failed);
     known = literals;
     for (String literal : literals) {
       if (!tried.contains(literal)
@@ -75,7 +79,7 @@ final class Route {
     }
   }
 
-  private synchronized List<String> suspects() {
+  synchronized List<String> suspects() {
     return new ArrayList<>(suspects);
   }
 }

@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -319,27 +320,50 @@ class FollowTest extends Fixture {
   void start_nameLookupHangs_holdsOneThreadAndUsesTheOtherNode() throws Exception {
     FakeNode node = cluster(3, "a").get(0);
     node.fault = Fault.NOT_READY;
-    Semaphore lookupsEnd = new Semaphore(0);
-    AtomicInteger hanging = new AtomicInteger();
-    start(
-        List.of(new Address("hangs.invalid", 1), node.address()),
-        new Resolver() {
-          @Override
-          List<String> resolve(String host, List<String> failed) throws IOException {
-            if (host.endsWith(".invalid")) {
-              hanging.incrementAndGet();
-              lookupsEnd.acquireUninterruptibly();
-              throw new UnknownHostException(host);
-            }
-            return super.resolve(host, failed);
-          }
-        });
+    HangingResolver resolver = new HangingResolver();
+    start(List.of(new Address("hangs.invalid", 1), node.address()), resolver);
     eventually(() -> !recorder.reachable.isEmpty());
 
     node.fault = Fault.NONE;
     eventually(() -> recorder.booted);
-    assertThat(hanging).hasValue(1);
-    lookupsEnd.release(10);
+    assertThat(resolver.hanging).hasValue(1);
+    resolver.lookupsEnd.release(10);
+  }
+
+  @Test
+  void submit_lookupOfAnEarlierLinkHangs_failsInTimeWithoutAnother() throws Exception {
+    HangingResolver resolver = new HangingResolver();
+    List<Address> addresses = List.of(new Address("hangs.invalid", 1));
+    Network network = new Network(addresses, key, Approach.ANY, resolver, new Meters(), 100);
+    var events = new LinkedBlockingQueue<Call.Event>();
+    Link first = network.newLinks().get(0);
+    first.submit(new Call(first, Request.Members.ask(), Clock.after(50), 100, events));
+    eventually(() -> resolver.hanging.get() == 1);
+
+    Link renewed = network.newLinks().get(0);
+    Call call = new Call(renewed, Request.Members.ask(), Clock.after(50), 100, events);
+    renewed.submit(call);
+
+    eventually(() -> call.ended() || resolver.hanging.get() > 1);
+    assertThat(resolver.hanging).hasValue(1);
+    assertThat(call.problem()).endsWith("the name lookup hangs");
+    network.close();
+    resolver.lookupsEnd.release(10);
+  }
+
+  private static final class HangingResolver extends Resolver {
+    final Semaphore lookupsEnd = new Semaphore(0);
+    final AtomicInteger hanging = new AtomicInteger();
+
+    @Override
+    List<String> resolve(String host, List<String> failed) throws IOException {
+      if (host.endsWith(".invalid")) {
+        hanging.incrementAndGet();
+        lookupsEnd.acquireUninterruptibly();
+        throw new UnknownHostException(host);
+      }
+      return super.resolve(host, failed);
+    }
   }
 
   @Test

@@ -52,6 +52,11 @@ final class Backlog implements Closeable {
     }
 
     @Override
+    public int bytesLeft() {
+      return bytes.remaining();
+    }
+
+    @Override
     public void release() {
       memoryBytes -= bytes.capacity();
     }

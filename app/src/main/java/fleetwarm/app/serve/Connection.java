@@ -56,6 +56,11 @@ final class Connection {
     this.busy = busy;
   }
 
+  /** For a socket that has turned out to be ready: the time spent on others is not its fault. */
+  void excuseItsWait() {
+    deadlineNs += busy.keptWaitingNs(servedNs);
+  }
+
   /**
    * Does what the socket is ready for.
    *
@@ -63,7 +68,6 @@ final class Connection {
    * @param keepOpen false once the server is stopping
    */
   void onReady(ByteBuffer scratch, boolean keepOpen) throws IOException {
-    deadlineNs += busy.keptWaitingNs(servedNs);
     // The next turn may come only after every other client's request, so take all that is there.
     int reads = 1;
     while (transfer(scratch, keepOpen) && reads < MAX_READS_A_TURN) {
@@ -79,7 +83,6 @@ final class Connection {
       answer(heldBack, keepOpen);
       input = unparsed;
     } else if (unsent != null) {
-      deadlineNs = parser == null ? System.nanoTime() + TRANSFER_LIMIT_NS : deadlineNs;
       write(unsent);
       input = unparsed;
     } else if (channel.read(scratch.clear()) < 0) {
@@ -137,6 +140,10 @@ final class Connection {
     }
   }
 
+  boolean hasUnsent() {
+    return unsent != null;
+  }
+
   boolean isHeldBack() {
     return heldBack != null;
   }
@@ -169,8 +176,12 @@ final class Connection {
 
   private void write(Unsent bytes) throws IOException {
     unsent = bytes;
+    int before = bytes.bytesLeft();
     if (bytes.writeTo(channel)) {
       dropUnsent();
+    }
+    if (parser == null && bytes.bytesLeft() < before) {
+      deadlineNs = System.nanoTime() + TRANSFER_LIMIT_NS;
     }
     key.interestOps(unsent == null ? SelectionKey.OP_READ : SelectionKey.OP_WRITE);
     if (unsent == null && closing) {

@@ -141,6 +141,7 @@ public final class Server implements RequestLoop {
     Set<SelectionKey> ready = selector.selectedKeys();
     for (SelectionKey key : ready) {
       if (key.attachment() instanceof Connection client) {
+        client.excuseItsWait();
         serve(client);
       } else {
         accept(endpoints);
@@ -188,6 +189,10 @@ public final class Server implements RequestLoop {
   private void sweep(long nowNs) {
     lastSweepNs = nowNs;
     for (SelectionKey key : selector.keys()) {
+      // The kernel calls a socket writable only once a third of its buffer is free.
+      if (key.attachment() instanceof Connection client && client.hasUnsent()) {
+        serve(client);
+      }
       if (key.attachment() instanceof Connection client && client.overdue(nowNs)) {
         heldBytes -= client.heldBytes();
         client.close();

@@ -88,6 +88,11 @@ final class SpillFile implements Closeable {
     }
 
     @Override
+    public int bytesLeft() {
+      return size - sent;
+    }
+
+    @Override
     public void release() {
       pages.forEach(taken::clear);
       try {

@@ -8,6 +8,8 @@ interface Unsent {
   /** Writes what the client has room for, and tells whether that was all. */
   boolean writeTo(WritableByteChannel client) throws IOException;
 
+  int bytesLeft();
+
   /** Gives back its room. Call it once. */
   void release();
 }

@@ -17,14 +17,6 @@ import org.jspecify.annotations.Nullable;
  * 0. That is the command of {@code --while}, or the one that counts requests.
  */
 final class Witness {
-  /**
-   * In a subshell, the command may {@code exit} or {@code exec}, and its $PPID is the seeder.
-   * Another one waits for the end of the input, which comes however the seeder dies.
-   */
-  private static final String RUN_AND_TELL =
-      "exec 3<&0 </dev/null; { read -r _ <&3; kill 0; } >/dev/null 2>&1 & exec 3<&-;"
-          + " (eval \"set --; $1\") >&2; echo $?; kill -9 $!";
-
   private final Evidence evidence;
   private final Sharing<?> sharing;
   private @Nullable Child child;
@@ -42,7 +34,7 @@ final class Witness {
       command.add(RequestCounter.class.getName());
       command.addAll(List.of(evidence.counter(), "" + evidence.requests(), "" + Linux.pid()));
     } else if (!evidence.command().isEmpty()) {
-      command.addAll(List.of("/bin/sh", "-c", RUN_AND_TELL, "/bin/sh", evidence.command()));
+      command.addAll(evidence.shell());
     }
     try {
       child = command.isEmpty() ? null : Child.beside(command, CannotSeed.VARIABLES);

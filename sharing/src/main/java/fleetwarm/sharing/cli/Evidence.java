@@ -1,6 +1,7 @@
 package fleetwarm.sharing.cli;
 
 import fleetwarm.protocol.Run;
+import java.util.List;
 
 /** The options that say who vouches for a seeder's traffic, and which program is the service. */
 public final class Evidence {
@@ -8,6 +9,14 @@ public final class Evidence {
   public static final String OPERATOR = "the operator's word";
 
   private static final int ID_CHARS = 64;
+
+  /**
+   * In a subshell, the command may {@code exit} or {@code exec}, and its $PPID is the seeder.
+   * Another one waits for the end of the input, which comes however the seeder dies.
+   */
+  private static final String RUN_AND_TELL =
+      "exec 3<&0 </dev/null; { read -r _ <&3; kill 0; } >/dev/null 2>&1 & exec 3<&-;"
+          + " (eval \"set --; $1\") >&2; echo $?; kill -9 $!";
 
   private String command = "";
   private long requests;
@@ -92,6 +101,14 @@ public final class Evidence {
   /** The shell command of {@code --while}, or the empty string. */
   public String command() {
     return command;
+  }
+
+  /**
+   * What runs that command and prints its status. It must lead a process group, to which it sends
+   * SIGTERM when its input ends.
+   */
+  public List<String> shell() {
+    return List.of("/bin/sh", "-c", RUN_AND_TELL, "/bin/sh", command);
   }
 
   /** The count of {@code --requests}, or 0. */
