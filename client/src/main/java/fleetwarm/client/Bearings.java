@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * call it, and those that wait on it are woken by each answer.
  */
 public final class Bearings {
-  /** How much reason there is to ask all places. */
+  /** How much reason there is for an inquiry. */
   enum Doubt {
     NONE,
     SOME,
@@ -30,6 +30,9 @@ public final class Bearings {
   private final boolean isFixed;
   private volatile List<Place> toCall;
   private Doubt doubt = Doubt.NONE;
+
+  /** Whether more is in doubt than where some members are. */
+  private boolean doubtsAll;
 
   /** For clients that are all given these addresses. */
   public Bearings(List<Address> addresses) {
@@ -72,8 +75,13 @@ public final class Bearings {
     if (isNews || hasChanged) {
       update();
     }
-    if (before != null && hasChanged) {
-      raise(Doubt.URGENT);
+    if (before != null && home != null && hasChanged) {
+      Ways ways = ways();
+      if (ways == null || !before.hasNames() || !before.isOfTheClusterOf(home)) {
+        raise(Doubt.URGENT);
+      } else if (!ways.unplaced().isEmpty()) {
+        seek(Doubt.URGENT);
+      }
     } else if (sender.cluster() != 0 && (home == null || !sender.isOfTheClusterOf(home))) {
       boolean mayDecide = home == null ? isNews : allegiance.successor(nowNs) != null;
       raise(mayDecide ? Doubt.URGENT : Doubt.SOME);
@@ -123,9 +131,13 @@ public final class Bearings {
 
   /** A request has failed. That is a reason to ask only if it has left some place out. */
   synchronized void noteFailure() {
-    if (!toCall.containsAll(places.all(isFixed ? null : allegiance.home()))) {
+    if (leavesOutAPlace()) {
       raise(Doubt.SOME);
     }
+  }
+
+  private boolean leavesOutAPlace() {
+    return !toCall.containsAll(places.all(isFixed ? null : allegiance.home()));
   }
 
   synchronized Doubt doubt() {
@@ -133,11 +145,29 @@ public final class Bearings {
   }
 
   synchronized void raise(Doubt least) {
+    doubtsAll = true;
+    seek(least);
+  }
+
+  private void seek(Doubt least) {
     doubt = least.compareTo(doubt) > 0 ? least : doubt;
   }
 
-  synchronized void beginInquiry() {
+  /** Returns whether it need only ask the places of {@link #toSeekAt}. */
+  synchronized boolean beginInquiry() {
+    boolean isNarrow = !doubtsAll;
     doubt = Doubt.NONE;
+    doubtsAll = false;
+    return isNarrow;
+  }
+
+  /**
+   * As {@link #toAsk}, but only where members without a place may be. A whole fleet asks after a
+   * change.
+   */
+  synchronized Set<Place> toSeekAt(boolean isLate) {
+    Ways ways = ways();
+    return ways == null ? Set.of() : ways.toSeekAt(isLate);
   }
 
   /**
@@ -249,8 +279,8 @@ public final class Bearings {
     }
     if (home != null && allegiance.isProvisional()) {
       raise(Doubt.SOME);
-    } else if (ways != null && !ways.lacking().isEmpty()) {
-      noteFailure();
+    } else if (ways != null && !ways.lacking().isEmpty() && leavesOutAPlace()) {
+      seek(Doubt.SOME);
     }
   }
 

@@ -16,6 +16,7 @@ final class Directory implements Runnable {
   private final Network network;
   private final Bearings bearings;
   private boolean isAsking;
+  private boolean isNarrow;
   private long beganNs = Clock.after(-2 * LAST_PAUSE_MS);
   private int pauseMs;
 
@@ -55,7 +56,7 @@ final class Directory implements Runnable {
           bearings.doubt() == Doubt.URGENT || Clock.msSince(beganNs) >= 2 * LAST_PAUSE_MS;
       pauseMs = isNew ? FIRST_PAUSE_MS : Math.min(2 * pauseMs, LAST_PAUSE_MS);
       beganNs = System.nanoTime();
-      bearings.beginInquiry();
+      isNarrow = bearings.beginInquiry();
       try {
         Threads.start("members", this);
         isAsking = true;
@@ -74,7 +75,7 @@ final class Directory implements Runnable {
   void learnIfDue(int stragglerMs) throws InterruptedException {
     synchronized (bearings) {
       learnSoonIfDue();
-      while (isAsking && !bearings.hasHeard(/* all= */ false, beganNs)) {
+      while (isAsking && !isNarrow && !bearings.hasHeard(/* all= */ false, beganNs)) {
         bearings.wait();
       }
       long endNs = Clock.after(stragglerMs);
@@ -87,7 +88,12 @@ final class Directory implements Runnable {
   @Override
   public void run() {
     try {
-      var unused = new Inquiry(network, Inquiry.TIMEOUT_MS).run(beganNs);
+      Inquiry inquiry = new Inquiry(network, Inquiry.TIMEOUT_MS);
+      if (isNarrow) {
+        inquiry.seek(beganNs);
+      } else {
+        var unused = inquiry.run(beganNs);
+      }
     } catch (Throwable fullHeap) {
       bearings.raise(Doubt.SOME);
     } finally {

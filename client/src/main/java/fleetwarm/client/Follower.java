@@ -234,12 +234,12 @@ final class Follower implements Runnable {
     if (hasCaughtUp || failures > 0 || desk.warmth.isRevoked()) {
       network.directory.learnSoonIfDue();
     }
-    if (links.renew(
-        connected ? links.all().get(node).place.exactly() : network.approach.nearest())) {
+    Place used = connected ? links.all().get(node).place : null;
+    if (links.renew(used != null ? used.exactly() : network.approach.nearest())) {
       pace = new Pace(links.size());
       node = 0;
       failures = 0;
-      connected = false;
+      connected = links.all().get(0).place.equals(used);
     }
   }
 

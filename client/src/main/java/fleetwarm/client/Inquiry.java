@@ -5,6 +5,7 @@ import fleetwarm.protocol.Sender;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Asks every place who is there, and then the members whom they name. Each call takes its answer to
@@ -40,13 +41,27 @@ final class Inquiry {
     }
   }
 
+  /** Looks only for the members that have no place, and so decides nothing about the home. */
+  void seek(long sinceNs) throws InterruptedException {
+    try {
+      var unused = ask(sinceNs, /* isNarrow= */ true);
+    } finally {
+      network.discard(links);
+    }
+  }
+
   /** Returns whether that has ended in a new home, whose members have yet to be asked. */
   private boolean askEverywhere(long sinceNs) throws InterruptedException {
+    return ask(sinceNs, /* isNarrow= */ false) && network.bearings.endInquiry(System.nanoTime());
+  }
+
+  /** Returns false if the client was closed meanwhile. */
+  private boolean ask(long sinceNs, boolean isNarrow) throws InterruptedException {
     Bearings bearings = network.bearings;
     do {
-      askAll(bearings.toAsk(sinceNs, Clock.msSince(sinceNs) >= STRAGGLER_MS));
+      askAll(toAsk(sinceNs, isNarrow, Clock.msSince(sinceNs) >= STRAGGLER_MS));
       if (broadcast.isOver()) {
-        askAll(bearings.toAsk(sinceNs, /* isLate= */ true));
+        askAll(toAsk(sinceNs, isNarrow, /* isLate= */ true));
       }
     } while (awaitMore());
     if (network.isClosed()) {
@@ -58,7 +73,11 @@ final class Inquiry {
         problems.add(call.problem());
       }
     }
-    return bearings.endInquiry(System.nanoTime());
+    return true;
+  }
+
+  private Set<Place> toAsk(long sinceNs, boolean isNarrow, boolean isLate) {
+    return isNarrow ? network.bearings.toSeekAt(isLate) : network.bearings.toAsk(sinceNs, isLate);
   }
 
   private Broadcast newBroadcast() {

@@ -169,6 +169,19 @@ final class Link implements Runnable {
     }
   }
 
+  /** Keeps the key and the idle connection of that link among them which led to this place. */
+  void takeOverFrom(List<Link> earlier) {
+    for (Link link : earlier) {
+      Connection kept = link.place.equals(place) ? link.takeIdle() : null;
+      if (kept != null) {
+        key = link.key;
+        target = link.target;
+        keepIdle(kept);
+        return;
+      }
+    }
+  }
+
   synchronized void closeIdle() {
     if (idle != null) {
       idle.socket().close();

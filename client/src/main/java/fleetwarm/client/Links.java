@@ -62,8 +62,12 @@ final class Links {
     if (latest == places || closed) {
       return false;
     }
-    network.discard(all);
+    List<Link> old = all;
     all = make(latest, first);
+    for (Link link : all) {
+      link.takeOverFrom(old);
+    }
+    network.discard(old);
     places = latest;
     return true;
   }

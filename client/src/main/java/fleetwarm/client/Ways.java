@@ -102,11 +102,43 @@ final class Ways {
       if (member != null
           && place.leadsTo(home)
           && place.heardNs - sinceNs >= 0
-          && (places.named(member).contains(place) || (!prefersNames && !place.isShared))) {
+          && isContentWith(place, member)) {
         unheard.remove(member);
       }
     }
     return unheard;
+  }
+
+  /** The members that have no such place, or only one that has failed. */
+  List<String> unplaced() {
+    List<String> unplaced = new ArrayList<>(members);
+    for (Place place : places.all(home)) {
+      String member = place.member;
+      if (member != null && works(place) && isContentWith(place, member)) {
+        unplaced.remove(member);
+      }
+    }
+    return unplaced;
+  }
+
+  /** Where those may be: at a given place that is no other member's, or else under their names. */
+  Set<Place> toSeekAt(boolean isLate) {
+    List<String> sought = unplaced();
+    Set<Place> possible = new LinkedHashSet<>();
+    for (Place place : given) {
+      if (!sought.isEmpty()
+          && (place.isShared || !works(place) || !members.contains(place.member))) {
+        possible.add(place);
+      }
+    }
+    for (String member : isLate || prefersNames ? sought : List.<String>of()) {
+      possible.addAll(places.named(member));
+    }
+    return possible;
+  }
+
+  private boolean isContentWith(Place place, String member) {
+    return places.named(member).contains(place) || (!prefersNames && !place.isShared);
   }
 
   boolean prefersNames() {

@@ -46,6 +46,29 @@ class BearingsTest {
   }
 
   @Test
+  void toSeekAt_membersChange_isOnlyTheNewcomers() {
+    Roster founders = deploy(OWN, 1, 2, 3);
+    give("n1", "n2", "n3");
+    call(bearings.toCall().get(0));
+
+    Roster grown = founders.with(name(4), 1);
+    install(OWN, grown);
+    call(bearings.toCall().get(0));
+    assertThat(bearings.beginInquiry()).isTrue();
+    Set<Place> asked = bearings.toSeekAt(true);
+    assertThat(asked).extracting(place -> place.address.host()).containsExactly("n4");
+    asked.forEach(this::call);
+    assertThat(bearings.toCall()).hasSize(4);
+
+    install(OWN, grown.without(name(2)));
+    call(bearings.toCall().get(0));
+    assertThat(bearings.doubt()).isEqualTo(Bearings.Doubt.NONE);
+    assertThat(bearings.toCall())
+        .extracting(place -> place.address.host())
+        .containsExactly("n1", "n3", "n4");
+  }
+
+  @Test
   void home_loneNodeWhileTheMembersAreDown_isNone() {
     deploy(LONE, 1);
     names.put("all", List.of(host(1), host(2), host(3)));
@@ -217,13 +240,18 @@ class BearingsTest {
   }
 
   private void inquire() {
-    bearings.beginInquiry();
+    boolean isNarrow = bearings.beginInquiry();
     long sinceNs = ++nowNs;
     for (Set<Place> asked = new HashSet<>(); ; ) {
-      List<Place> left = shuffled(List.copyOf(bearings.toAsk(sinceNs, !asked.isEmpty())));
+      List<Place> left =
+          shuffled(
+              List.copyOf(
+                  isNarrow ? bearings.toSeekAt(true) : bearings.toAsk(sinceNs, !asked.isEmpty())));
       left.removeAll(asked);
       if (left.isEmpty()) {
-        bearings.endInquiry(nowNs);
+        if (!isNarrow) {
+          bearings.endInquiry(nowNs);
+        }
         return;
       }
       asked.addAll(left);

@@ -257,7 +257,13 @@ class FollowTest extends Fixture {
     proceed.release(2);
 
     eventually(() -> client.counters().bootNs() > 0);
-    assertThat(nodes.get(0).connections).hasValue(1);
+    assertThat(nodes.get(0).requests)
+        .filteredOn(
+            request ->
+                request instanceof Request.Follow follow && follow.cursor().position().length == 0)
+        .hasSize(1);
+    // The second one may ask whether the build was revoked during so long a download.
+    assertThat(nodes.get(0).connections).hasValueBetween(1, 2);
     assertThat(client.counters().problem()).isEmpty();
   }
 

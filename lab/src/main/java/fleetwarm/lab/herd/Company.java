@@ -78,9 +78,9 @@ final class Company extends Scenario {
       throw new LabException("it takes --packs < --whole <= --builds, and a majority left alive");
     }
     int room = Descriptors.ofThisProcess().connections() / 8 * 7 * (nodeCount - kill);
-    if (followers + herd + seeders * nodeCount > room * 0.95) {
+    if (followers > room) {
       throw new LabException(
-          "ulimit -n leaves the surviving nodes room for only " + room + " clients");
+          "ulimit -n leaves the surviving nodes room for only " + room + " followers");
     }
     fill(stage);
     if (builds < whole + MORE_THAN_KEPT_PACKS) {

@@ -15,11 +15,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 
 /**
- * Bounds the connections as they are accepted. Near the bound each new one displaces the oldest
- * that has shown no key, so callers without one can keep out neither instances nor peers.
+ * Bounds the connections as they are accepted. In the last few places each new one displaces the
+ * oldest that has shown no key, so idle callers without one keep out neither instances nor peers.
  */
 final class Admission extends ChannelInboundHandlerAdapter {
   private static final long LOG_INTERVAL_NS = 60_000_000_000L;
+
+  /** Closing takes a moment, in which these places take those who come. */
+  private static final int SPARE_PLACES = 16;
 
   private final int limit;
   private final AtomicInteger open;
@@ -30,6 +33,10 @@ final class Admission extends ChannelInboundHandlerAdapter {
   private final Map<Channel, ByteBuffer> proofs = new HashMap<>();
 
   private final Set<ByteBuffer> usedProofs = new HashSet<>();
+
+  /** Displaced connections that are still open. Only the listener's thread touches it. */
+  private int closing;
+
   private long loggedNs = System.nanoTime() - LOG_INTERVAL_NS;
 
   Admission(int limit, AtomicInteger open, Logger log) {
@@ -42,16 +49,19 @@ final class Admission extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel socket = (Channel) accepted;
-    // Closing takes a moment, in which the last places take those who come.
     if (open.get() >= limit - limit / 8) {
       warn();
-      closeOldestStranger();
+    }
+    if (open.get() >= limit - SPARE_PLACES) {
+      closeOldestStranger(context.channel());
     }
     if (open.get() >= limit) {
       socket.unsafe().closeForcibly(); // It has no event loop yet that could close it.
       return;
     }
-    open.incrementAndGet();
+    if (open.incrementAndGet() >= limit && closing > 0) {
+      context.channel().config().setAutoRead(false); // The next one waits for a place that is due.
+    }
     context.fireChannelRead(socket);
   }
 
@@ -87,13 +97,22 @@ final class Admission extends ChannelInboundHandlerAdapter {
     usedProofs.remove(proofs.remove(socket));
   }
 
-  private synchronized void closeOldestStranger() {
+  private synchronized void closeOldestStranger(Channel listener) {
     Iterator<Channel> oldestFirst = strangers.iterator();
     if (oldestFirst.hasNext()) {
       Channel oldest = oldestFirst.next();
       oldestFirst.remove();
-      var unused = oldest.close();
+      closing++;
+      var unused =
+          oldest
+              .close()
+              .addListener(closed -> listener.eventLoop().execute(() -> acceptAgain(listener)));
     }
+  }
+
+  private void acceptAgain(Channel listener) {
+    closing--;
+    listener.config().setAutoRead(true);
   }
 
   private void warn() {
