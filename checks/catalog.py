@@ -19,7 +19,8 @@ def cases(launcher: Path) -> list[Job]:
             name=case.name,
             command=[str(case / "run.sh"), str(launcher)],
             environment=environment,
-            is_enforced=not (case / "OPEN.md").exists() and case.name not in timed,
+            is_enforced=case.name not in timed,
+            is_open=(case / "OPEN.md").exists(),
         )
         for case in (script.parent for script in sorted(faults.glob("*/*/run.sh")))
         if case.parent.name != "lib"

@@ -28,6 +28,8 @@ class Job:
     limit_s: int = 900
     # A job that is not enforced is reported, and fails nothing.
     is_enforced: bool = True
+    # An open case may go wrong, but must be able to run.
+    is_open: bool = False
     process: subprocess.Popen[bytes] | None = None
 
     def run(self, log: Path, first_port: int) -> Outcome:

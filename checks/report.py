@@ -12,7 +12,7 @@ def verdict(outcome: Outcome) -> str:
 
 
 def mark(job: Job, outcome: Outcome) -> str:
-    if not job.is_enforced:
+    if not job.is_enforced or (job.is_open and verdict(outcome) != "broken"):
         return "open"
     return "passed" if outcome.status == 0 else "FAILED"
 
@@ -30,7 +30,7 @@ def one(job: Job, outcome: Outcome, logs: Path) -> None:
 def summary(outcomes: dict[Job, Outcome], logs: Path) -> bool:
     """Returns whether every enforced job passed."""
     failed = [job for job, outcome in outcomes.items() if mark(job, outcome) == "FAILED"]
-    reported = [verdict(outcome) for job, outcome in outcomes.items() if not job.is_enforced]
+    reported = [verdict(outcome) for job, outcome in outcomes.items() if mark(job, outcome) == "open"]
     for job in failed:
         print(f"== {job.name}", *output(job, logs).splitlines()[-80:], sep="\n")
     print(f"Logs are in {logs}")

@@ -30,8 +30,12 @@ class RunnerTest(unittest.TestCase):
         self.assertEqual(self.summary(*jobs), (False, "1 passed, 4 failed, 0 skipped"))
 
     def test_summary_only_reports_an_open_case(self):
-        job = self.job("open", "exit 1", is_enforced=False)
+        job = self.job("open", "exit 1", is_open=True)
         self.assertEqual(self.summary(job), (True, "0 passed, 0 failed, 1 skipped"))
+
+    def test_summary_fails_for_an_open_case_that_cannot_run(self):
+        jobs = self.job("open", "exit 2", is_open=True), self.job("timed", "exit 2", is_enforced=False)
+        self.assertEqual(self.summary(*jobs), (False, "0 passed, 1 failed, 1 skipped"))
 
     def test_run_takes_the_longest_first_and_waits_for_cores(self):
         jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo ends >>order") for name in ("short", "long")]

@@ -33,7 +33,7 @@ metadata:
   name: fleetwarm
 spec:
   serviceName: fleetwarm
-  # Membership is fixed: this must match --peers below.
+  # This must match --peers below. To change it later, also run 'fleetwarm members'.
   replicas: 5
   # No node of a new cluster is ready until all have started, so they cannot start one by one.
   podManagementPolicy: Parallel

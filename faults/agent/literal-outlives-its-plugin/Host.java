@@ -19,8 +19,6 @@ public class Host {
 
   /** Enough other work for an instance to have many names, which it frees when it rests. */
   static int work(int i) throws Exception {
-    // These enlarge only the interpreter's frame, so that C2's is not refused.
-    long a, b, c, d, e, f, g, h, j, k, l, m, o, p, q, r;
     String items =
         IntStream.range(0, 9)
             .mapToObj(n -> String.format("<item day='%s'>%d</item>", LocalDate.ofEpochDay(i), n))

@@ -1,5 +1,12 @@
-/** One thread runs a long counted loop. Another asks for a collection, and times it. */
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
+/**
+ * One thread runs a long counted loop. Another counts the collections that fit into one lap of it.
+ */
 public class Stall {
+  static volatile int laps;
+
   static long mix(int rounds) {
     long state = 1;
     for (int i = 0; i < rounds; i++) {
@@ -17,13 +24,34 @@ public class Stall {
     if (args.length > 1) {
       return;
     }
-    Thread.ofPlatform().daemon().start(() -> System.err.println(mix(2_000_000_000)));
-    Thread.sleep(300);
-    long start = System.nanoTime();
-    System.gc();
-    long pauseMs = (System.nanoTime() - start) / 1_000_000;
-    System.err.println("the collection took " + pauseMs + " ms");
+    Thread looper = Thread.ofPlatform().daemon().start(Stall::loop);
     System.out.println(
-        pauseMs < 1000 ? "a short pause" : "every thread stood still for over a second");
+        collectsWithinALap(looper)
+            ? "short pauses"
+            : "every thread stood still until the loop ended");
+  }
+
+  static void loop() {
+    while (true) {
+      System.err.println(mix(2_000_000_000));
+      laps++;
+    }
+  }
+
+  static boolean collectsWithinALap(Thread looper) throws InterruptedException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    for (int lap = 0, collections = 0; laps < 8; lap = laps) {
+      long workedNs = threads.getThreadCpuTime(looper.threadId());
+      while (threads.getThreadCpuTime(looper.threadId()) - workedNs < 50_000_000) {
+        Thread.sleep(5);
+      }
+      System.gc();
+      collections = lap == laps ? collections + 1 : 0;
+      System.err.println("collection " + collections + " of lap " + lap);
+      if (collections == 6) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -25,7 +25,7 @@ def main():
         if time.time() > deadline:
             could_not_run("no read hung")
         time.sleep(0.2)
-    deadline = time.time() + 120
+    deadline = time.time() + 80
     while r.nodes[0].poll() is None and time.time() < deadline:
         time.sleep(0.2)
     print(f"a read hangs: expected status 1 after 60 s; got {r.nodes[0].poll()}, and /ready: {r.get(0, '/ready')}")

@@ -87,7 +87,7 @@ spec:
               name: m[0], mountPath: m[1], readOnly: true}})
     - patchType: JSONPatch
       jsonPatch:
-        # An AOT cache fits one JDK, its jars and its size of heap, so this step is set up like the service.
+        # An AOT cache fits one JDK, its jars and some of its options, so this step is set up like the service.
         expression: >
           variables.aot == "" ? [] : [
             JSONPatch{op: "add", path: "/spec/volumes/-", value: Object.spec.volumes{

@@ -55,9 +55,9 @@ final class Help {
       """
           + KEY_OPTION
           + """
-            --cohort NAME          The traffic mix that this instance expects. Only a hint.
+            --cohort NAME          The traffic mix that this instance expects. 'await' needs each one seeded.
             --name LABEL           The build's name in status, metrics, await and retire.
-            --seed                 At exit, wait up to 15 s until all code is saved, else exit with 1.
+            --seed                 At exit, wait until all code is saved; exit with 1 after 15 s without progress.
                                    'await' passes after an exit with 0 of run or replay, or else:
             --while COMMAND        once this shell command, which sends the traffic, ends with 0;
             --requests N           once so many requests are answered.

@@ -52,7 +52,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT,...",
       required = true,
       description =
-          "Every member, this one included: 3, 5 or 7, or 1 for a trial. Once the cluster has formed, only 'fleetwarm members' changes them.")
+          "Every member, and this node. A cluster is founded with 3, 5 or 7, or 1 for a trial. Once the cluster has formed, only 'fleetwarm members' changes them.")
   String peers = "";
 
   @Option(
