@@ -125,9 +125,9 @@ final class Help {
       %s  --auto-seed            Take shared code, or seed if the cache chooses this instance. Give
                                every instance this option and a key that may publish.
         --seed                 Publish what this JVM compiles, and take no shared code. Give it the
-                               fleet key, real traffic, and the same JVM options as the instances.
+                               service's key, real traffic, and the same JVM options as the instances.
         --name LABEL           A name for this build in status, await and retire.
-        --cohort NAME          The traffic mix that this instance expects. Only a hint.
+        --cohort NAME          The traffic mix that this instance expects. 'await' needs each one seeded.
         --relay HOST:PORT      Read packs through a relay. Default: FLEETWARM_RELAY.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
                                CLASS.FIELD ('*' is a wildcard), and share CLASS even if it is
