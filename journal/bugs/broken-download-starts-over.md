@@ -11,4 +11,6 @@
 **What failed.** Packs in the order of arrival, so that a build which grows keeps its pack's beginning. The case then passed. But a pack must bring [the hottest routines first](../../docs/guarantees.md),
 and nodes get entries in different orders, so a follower that moves would always start over.
 
+**A false pass.** For a while the case passed, because the follower left the broken link for the lone node's own name. Clients call a lone node only at the given addresses again, so such cases meet their faults.
+
 **Test.** `faults/client/broken-download-starts-over`, which is expected to fail.

@@ -137,7 +137,7 @@ public final class Bearings {
   }
 
   private boolean leavesOutAPlace() {
-    return !toCall.containsAll(places.all(isFixed ? null : allegiance.home()));
+    return !toCall.containsAll(places.all(ways() == null ? null : allegiance.home()));
   }
 
   synchronized Doubt doubt() {
@@ -284,9 +284,14 @@ public final class Bearings {
     }
   }
 
+  /**
+   * None if only the given places are called. A lone node's name often holds on its own host alone.
+   */
   private @Nullable Ways ways() {
     Sender home = allegiance.home();
-    return isFixed || home == null || !home.hasNames() ? null : new Ways(places, home);
+    return isFixed || home == null || !home.hasNames() || home.roster().size() == 1
+        ? null
+        : new Ways(places, home);
   }
 
   /** A record's equals would take a cold JVM tens of milliseconds. */

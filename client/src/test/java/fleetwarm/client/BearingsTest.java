@@ -69,6 +69,17 @@ class BearingsTest {
   }
 
   @Test
+  void toCall_wayToALoneNodeFails_isNotItsOwnName() {
+    deploy(LONE, 1);
+    nodes.put(host(2), nodes.get(host(1)));
+    give(host(2));
+    assertThat(reached()).containsExactly("n1:7400");
+    stop(2);
+
+    assertThat(reached()).isEmpty();
+  }
+
+  @Test
   void home_loneNodeWhileTheMembersAreDown_isNone() {
     deploy(LONE, 1);
     names.put("all", List.of(host(1), host(2), host(3)));
