@@ -62,12 +62,14 @@ final class Admission extends ChannelInboundHandlerAdapter {
     if (open.incrementAndGet() >= limit && closing > 0) {
       context.channel().config().setAutoRead(false); // The next one waits for a place that is due.
     }
+    synchronized (this) {
+      strangers.add(socket); // Here, since a busy event loop would make it seem young.
+    }
     context.fireChannelRead(socket);
   }
 
   /** Call once the connection is on its event loop. */
-  synchronized void register(Channel socket) {
-    strangers.add(socket);
+  void register(Channel socket) {
     var unused =
         socket
             .closeFuture()
