@@ -62,6 +62,7 @@
           <createMissingPackageInfoClass>false</createMissingPackageInfoClass>
           <executable>${jdk25.home}/bin/javac</executable>
           <compilerArgs combine.children="append">
+            <arg>--add-exports=java.base/jdk.internal.jimage.decompressor=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
             <!-- For the linter, as in .mvn/jvm.config. -->
@@ -98,6 +99,7 @@
         <configuration>
           <jvm>${jdk25.home}/bin/java</jvm>
           <argLine>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED
+            --add-exports=java.base/jdk.internal.jimage.decompressor=ALL-UNNAMED
             --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
             --add-exports=java.base/sun.security.provider=ALL-UNNAMED
             --add-exports=java.base/com.sun.crypto.provider=ALL-UNNAMED
@@ -215,6 +217,7 @@
                     <javac srcdir="src/main/java:src/main/jdk21" destdir="${for21}/classes" classpath="${libraries}" executable="${jdk21.home}/bin/javac" fork="true"
                            debug="true" encoding="UTF-8" includeantruntime="false" createMissingPackageInfoClass="false">
                       <compilerarg line="-proc:none -XDstringConcat=inline -J-XX:TieredStopAtLevel=1"/>
+                      <compilerarg value="--add-exports=java.base/jdk.internal.jimage.decompressor=ALL-UNNAMED"/>
                       <compilerarg value="--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED"/>
                       <compilerarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
                     </javac>

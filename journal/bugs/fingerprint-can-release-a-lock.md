@@ -1,21 +1,15 @@
-# fingerprint-can-release-a-lock (open)
+# Reading a jar could release the service's lock on it
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A service loses its lock on a jar under --code if it takes the lock just before the agent closes that file.
+**Showed as.** A service locked 300 jars under `--code` in rounds during its start. The kernel then had no lock on a file whose `FileLock` it still held.
 
-Class: W
+**Cause.** Closing any descriptor of a file releases the POSIX locks that were taken through the same table of descriptors. The agent asked for locks and then closed, and a lock could come in between.
 
-Takes: a contrived program
+**Fix.** `Porter`, a native thread with a table of its own, opens, reads and closes the service's files. It runs no Java code, so the JVM never misses a descriptor there. It gets its table from `close_range`. Docker's default filter refuses `unshare`, and a bare `clone` would keep the old user after a `setuid`.
 
-Promise: J1, plain java's outputs
+**Cost.** One more thread, and eight descriptors fewer. Each read wakes two threads. A JVM that only takes its fingerprint ran for 1.09 s in place of 0.88 with a folder of 8,278 classes, and for 0.59 s in place of 0.65 with 36 MB of jars. Beside four busy threads on its four cores, that was 1.13 against 0.85 s, and 1.07 against 0.89 s. These are medians of five on a loaded machine, and the ranges overlap.
 
-Shows: A service locks and unlocks 300 jars of `--code` in rounds during its start. The kernel then shows no lock on a file whose `FileLock` it still holds. 2 of 2 runs, each of up to ten starts. Plain java, and an instance without `--code`, lose none.
+**Left.** Where the kernel refuses `close_range`, as before Linux 5.9, files are read as before. Within that one call the kernel holds the first 64 descriptors, so a file that the service closes just then goes some microseconds later.
 
-Cause: `fingerprint/CodeFile.close` asks for locks and then closes. A lock that comes between the two calls is dropped by the close.
-
-Same mistake: Each other file of a root, but for the first eight jars of the launch.
-
-**Fix.** None yet.
-
-**Test.** `faults/fingerprint/fingerprint-can-release-a-lock`, which is expected to fail.
+**Test.** `faults/fingerprint/fingerprint-can-release-a-lock`, which failed without the fix.

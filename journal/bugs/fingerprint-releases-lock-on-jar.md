@@ -6,10 +6,8 @@
 
 **Cause.** A process loses its POSIX locks on a file when it closes any descriptor of it.
 
-**Fix.** All reading of the service's files goes through `CodeFile`. It asks the kernel for locks before it closes, and keeps a locked file open for good. A lock could still come between those two calls, so the first eight jars of the launch are never closed. For other files that moment remains.
+**Fix.** All reading of the service's files goes through `CodeFile`. It asks the kernel for locks before it closes, and keeps a locked file open for good. A lock could still come between those two calls, so the first eight jars of the launch are never closed. [A later fix](fingerprint-can-release-a-lock.md) closed that moment for all files.
 
 **Cost.** Up to eight more descriptors, and one for each locked file.
-
-**What failed.** A thread with a table of descriptors of its own was not tried: it could load no class from the agent's jar.
 
 **Test.** `faults/fingerprint/fingerprint-releases-lock-on-jar`.

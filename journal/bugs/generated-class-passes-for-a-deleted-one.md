@@ -1,21 +1,13 @@
-# generated-class-passes-for-a-deleted-one (open)
+# A generated class passed for a deleted one
 
-**Found by** a model.
+**Found by** a model reviewer, on the fix for deleted files.
 
-**Shows as.** A service that writes a log beside its class files and makes a Javassist proxy before a node answers stays cold.
+**Showed as.** While the cache was down, a service made a Javassist proxy and wrote a log beside its class files. It stayed cold for good.
 
-Class: P (a cold start)
+**Cause.** The proxy has the location of the class that it extends, and no file there. `Deletions` took that file for deleted.
 
-Takes: an ordinary fault
+**Fix.** The JDK's loaders keep a lock for each name that they were asked for. A class without one was handed to them as bytes, whatever its name. Some generators ask for the name first, so a name with `$$` counts as generated too.
 
-Promise: J15, an instance that starts before the cache takes entries as they come
+**Cost.** The deletion of a class with `$$` in its name goes unseen, unless another loaded class has gone too.
 
-Shows: While the cache is down, a service makes a Javassist proxy and writes a log beside its class files. It gets a fingerprint of its own and stays cold, though nothing was deleted. At 5a990681 it was warm. It is also warm if the class is in a package whose folder has not changed.
-
-Cause: The proxy `Main_$$_jvst0_0` has the location of `Main`. `Deletions.outermostOf` makes `Main_` of its name, and takes the absent `Main_.class` for a deleted file.
-
-Not tried: Leaving out classes with `$$` in their names.
-
-**Fix.** None yet.
-
-**Test.** `faults/fingerprint/generated-class-passes-for-a-deleted-one`, which is expected to fail.
+**Test.** `faults/fingerprint/generated-class-passes-for-a-deleted-one`, which failed without the fix, and `DeletionsTest`.

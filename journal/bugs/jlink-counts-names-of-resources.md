@@ -1,13 +1,13 @@
-# With `jlink --compress=1`, the names of resources count (open)
+# With `jlink --compress=1`, the names of resources counted
 
 **Found by** a model tester, on [the fix for shared texts](jlink-shares-texts-between-builds.md).
 
-**Shows as.** Two images with the same classes are two builds if a resource has another name, so the second starts cold.
+**Showed as.** Two images with the same classes were two builds if a resource had another name, so the second started cold.
 
-**Cause.** The whole table of names counts, as the classes' texts lie in it.
+**Cause.** The whole table of names counted, as the classes' texts lie in it.
 
-**What failed.** Counting the classes alone, as before that fix: two builds then had one fingerprint, which is worse.
+**Fix.** Each such class is unpacked before it is hashed, by the decompressor that the JDK's loaders use. So no parser of ours can miss a text. It also replaces our own inflating of the image's entries.
 
-**Left to try.** Putting each class's texts back before it is digested. That has not been coded. It takes a parser of our own for the JDK's unspecified form of constant pools, with two more tags and packed indexes, and a text that it missed would give two builds one fingerprint again.
+**Cost.** Such an image's classes are unpacked at each start, on the agent's thread. That was not timed.
 
-**Test.** `faults/fingerprint/jlink-counts-names-of-resources`, an expected failure.
+**Test.** `faults/fingerprint/jlink-counts-names-of-resources`, which failed without the fix.

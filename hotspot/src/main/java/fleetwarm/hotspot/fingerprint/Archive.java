@@ -106,7 +106,7 @@ final class Archive {
 
   /** Adds the digest that each file with code has once it is unpacked, alone or in its place. */
   static void addUnpacked(File archive, Digests files, boolean placed) throws IOException {
-    try (CodeFile file = new CodeFile(archive);
+    try (CodeFile file = CodeFile.open(archive);
         Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
       while (entry.advance()) {
         Hash content = isCode(entry.name()) ? ofContent(entry) : null;
@@ -119,7 +119,7 @@ final class Archive {
 
   /** Tells whether an archive has a file of this name, in any of its folders. */
   static boolean hasFileNamed(File archive, String name) throws IOException {
-    try (CodeFile file = new CodeFile(archive);
+    try (CodeFile file = CodeFile.open(archive);
         Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
       while (entry.advance()) {
         if (entry.name().endsWith(name) && new File(entry.name()).getName().equals(name)) {

@@ -27,6 +27,7 @@ final class Code implements Roots {
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
   private final Set<Inode> jarsInTrees = new HashSet<>();
+  private final Set<Inode> foldersWithoutCode = new HashSet<>();
   private String kind = "";
   private boolean followsTree;
   private int keptJars;
@@ -89,7 +90,11 @@ final class Code implements Roots {
       return null;
     }
     if (inode.isFolder()) {
-      add(Tree.digest(entry, inode, new Classes(), launch.declared));
+      Hash classes = Tree.digest(entry, inode, new Classes(), launch.declared);
+      add(classes);
+      if (classes == null) {
+        foldersWithoutCode.add(inode);
+      }
     } else if (inode.isFile()) {
       Archive jar = readJar(entry, inode, !followsTree && keptJars-- > 0, onClassPath);
       if (jar != null) {
@@ -110,11 +115,17 @@ final class Code implements Roots {
   }
 
   private void addNamed(File named) throws IOException {
-    noteNewStepTo(named);
+    File step = launch.start.newStepTo(named);
     if (!named.exists()) {
       deletions.noteAbsent(named);
     }
     addAsNamed(named, /* onClassPath= */ true);
+    Inode end = step == null ? null : Inode.of(named);
+    if (end != null && foldersWithoutCode.contains(end)) {
+      deletions.noteSwapped(end);
+    } else if (step != null) {
+      changed = step;
+    }
   }
 
   @Override
@@ -137,7 +148,7 @@ final class Code implements Roots {
 
   /** Adds the modules that jlink has put beside the JDK's. */
   void addImage(File image) throws IOException {
-    try (CodeFile in = new CodeFile(image)) {
+    try (CodeFile in = CodeFile.open(image)) {
       add(new JdkImage(in).digestOfOtherModules());
     }
     if (coverage != null) {
@@ -170,7 +181,7 @@ final class Code implements Roots {
   /** Null if the file is no jar. */
   private @Nullable Archive readJar(File file, Inode inode, boolean keep, boolean onClassPath)
       throws IOException {
-    try (CodeFile in = new CodeFile(file)) {
+    try (CodeFile in = CodeFile.open(file)) {
       if (keep) {
         in.keep();
       }

@@ -107,7 +107,7 @@ public final class Coverage {
     } else if (Archive.isClass(file.getName())) {
       return false;
     }
-    try (CodeFile in = new CodeFile(file)) {
+    try (CodeFile in = CodeFile.open(file)) {
       if (!archives.contains(new Archive(file, in).digest)) {
         return false;
       }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.fingerprint;
 
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.LoadedClasses;
 import java.io.File;
 import java.util.HashMap;
@@ -34,6 +35,11 @@ final class Deletions {
     }
   }
 
+  /** For a folder without code, to which a path has led only since the start. */
+  void noteSwapped(Inode folder) {
+    ofClasses.add(folder);
+  }
+
   /** For an entry that a manifest names in vain. */
   void noteAbsent(File entry) {
     noteFolder(nearestAbove(entry), /* countsArchives= */ true);
@@ -59,7 +65,7 @@ final class Deletions {
       }
       Location folder = folders.get(url);
       File file = folder == null ? null : folder.classFile(outermostOf(type.getName()));
-      if (file != null && hasGone(file, ofClasses)) {
+      if (file != null && hasGone(file, ofClasses) && wasAskedFor(type)) {
         return file;
       }
     }
@@ -77,7 +83,21 @@ final class Deletions {
     Class<?> parent = type.getSuperclass();
     return !type.isArray()
         && !type.isHidden()
+        && !type.getName().contains("$$")
         && (parent == null || !parent.getName().equals("java.lang.reflect.Proxy"));
+  }
+
+  /**
+   * The JDK's loaders keep a lock for each name that they were asked for, and read no file without
+   * one. So a class without it was handed to them as bytes. Other loaders may work in any way.
+   */
+  private static boolean wasAskedFor(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    long locks = Raw.UNSAFE.objectFieldOffset(ClassLoader.class, "parallelLockMap");
+    return loader == null
+        || loader.getClass().getClassLoader() != null
+        || !(Raw.UNSAFE.getReference(loader, locks) instanceof Map<?, ?> asked)
+        || asked.containsKey(type.getName());
   }
 
   /** A generated class mostly has the location of the class whose name it extends. */

@@ -158,7 +158,7 @@ public final class Fingerprint implements Supplier<Hash> {
     } else if (launch.start.isNew(engine, inode)) {
       return changed(engine);
     }
-    try (CodeFile jar = new CodeFile(engine);
+    try (CodeFile jar = CodeFile.open(engine);
         Entries entry = new Zip(jar).entries(0)) {
       entry.moveTo(0);
       return describe(Hash.of(entry.read()));

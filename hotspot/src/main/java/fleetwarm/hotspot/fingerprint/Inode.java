@@ -19,10 +19,11 @@ public final class Inode {
   private static final int READLINK = 89;
   private static final int LONGEST_PATH = 4096;
   private static final int GETEUID = 107;
-  private static final int STAT_BYTES = 144;
+  static final int STAT_BYTES = 144;
   private static final int NUMBER = 8;
   private static final int MODE = 24;
   private static final int OWNER = 28;
+  private static final int SIZE = 48;
   private static final int WRITTEN = 88;
   private static final int CHANGED = 104;
   private static final int TYPE_BITS = 0170000;
@@ -32,12 +33,15 @@ public final class Inode {
 
   public final long changedNs;
   final long writtenNs;
+  final long bytes;
   final long device;
   public final long number;
   private final int owner;
   private final int type;
 
-  private Inode(long stat) {
+  /** Takes the address of a {@code struct stat}. */
+  Inode(long stat) {
+    bytes = Raw.word(stat + SIZE);
     device = Raw.word(stat);
     number = Raw.word(stat + NUMBER);
     owner = Raw.i4(stat + OWNER);

@@ -4,11 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.codec.zip.Source;
 import fleetwarm.protocol.Hash;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
+import jdk.internal.jimage.decompressor.Decompressor;
+import jdk.internal.jimage.decompressor.ResourceDecompressor.StringsProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +25,7 @@ public final class JdkImage {
   private static final int HEADER_SIZE = 28;
   private static final int HASH_MULTIPLIER = 0x01000193;
   private static final int MOST_ATTRIBUTE_BYTES = 64;
-  private static final int MOST_NAME_BYTES = 256;
-  private static final int COMPRESSION_HEADER_SIZE = 29;
+  private static final int PIECE_BYTES = 256;
   private static final int DECOMPRESSOR_NAME = 20;
 
   // The kinds of attributes.
@@ -63,35 +68,30 @@ public final class JdkImage {
     long start = contentsStart + attributes[OFFSET];
     return attributes[COMPRESSED_SIZE] == 0
         ? image.read(start, attributes[SIZE])
-        : inflate(
-            image.read(
-                start + COMPRESSION_HEADER_SIZE,
-                attributes[COMPRESSED_SIZE] - COMPRESSION_HEADER_SIZE),
-            attributes[SIZE]);
+        : new Texts().unpack(image.read(start, attributes[COMPRESSED_SIZE]));
   }
 
-  private static byte[] inflate(byte[] packed, long size) throws IOException {
-    byte[] bytes = new byte[Math.clamp(size, 0, Source.MOST_BYTES)];
-    Inflater inflater = new Inflater();
-    try {
-      inflater.setInput(packed);
-      if (inflater.inflate(bytes) != size) {
-        throw new IOException("the JDK's image has an entry that ends early");
+  /** With --compress=1 a class's texts lie among the names. Only a compressed image loads this. */
+  private final class Texts implements StringsProvider {
+    byte[] unpack(byte[] packed) throws IOException {
+      return new Decompressor().decompressResource(ByteOrder.LITTLE_ENDIAN, this, packed);
+    }
+
+    @Override
+    public String getString(int offset) {
+      try {
+        return nameAt(offset);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
-      return bytes;
-    } catch (DataFormatException e) {
-      throw new IOException("the JDK's image has a damaged entry", e);
-    } finally {
-      inflater.end();
     }
   }
 
-  /** Of the classes, as they are stored, in the modules that are not the JDK's own. */
+  /** Of the classes in the modules that are not the JDK's own. */
   @Nullable Hash digestOfOtherModules() throws IOException {
     byte[] offsets = image.read(HEADER_SIZE + 4 * slots, 4 * slots);
     byte[] all = image.read(attributesStart, namesStart - attributesStart);
     Map<Long, String> names = new HashMap<>();
-    boolean sharesTexts = false;
     try (Digests classes = new Digests()) {
       for (int at = 0; at < offsets.length; at += 4) {
         long[] attributes = attributesAt(all, (int) number(offsets, at, 4));
@@ -100,17 +100,25 @@ public final class JdkImage {
           long size = attributes[attributes[COMPRESSED_SIZE] == 0 ? SIZE : COMPRESSED_SIZE];
           byte[] content = image.read(contentsStart + attributes[OFFSET], size);
           String folder = module + "/" + nameAt(attributes[PARENT], names);
-          classes.add(Hashes.placed(folder + "/" + nameAt(attributes[BASE]), Hash.of(content)));
-          sharesTexts |=
+          boolean sharesTexts =
               attributes[COMPRESSED_SIZE] != 0
                   && !nameAt(number(content, DECOMPRESSOR_NAME, 4), names).equals("zip");
+          Hash digest = sharesTexts ? withTexts(content) : Hash.of(content);
+          classes.add(Hashes.placed(folder + "/" + nameAt(attributes[BASE]), digest));
         }
       }
-      if (sharesTexts) {
-        // With --compress=1 a class's texts lie among the names, and it holds only their places.
-        classes.add(Hashes.of(image.part(namesStart, contentsStart - namesStart)));
-      }
       return classes.ofAll();
+    }
+  }
+
+  private Hash withTexts(byte[] packed) throws IOException {
+    try {
+      return Hash.of(new Texts().unpack(packed));
+    } catch (IOException e) {
+      if (e.getCause() instanceof UncheckedIOException unreadable) {
+        throw unreadable.getCause();
+      }
+      return Hash.of(packed); // No loader can unpack it either.
     }
   }
 
@@ -123,8 +131,20 @@ public final class JdkImage {
     return name;
   }
 
+  /** A name ends with a 0, and is in the UTF-8 of {@code DataInput}. */
   private String nameAt(long offset) throws IOException {
-    return new String(image.read(namesStart + offset, MOST_NAME_BYTES), UTF_8).split("\0", 2)[0];
+    ByteArrayOutputStream name = new ByteArrayOutputStream();
+    for (int length = PIECE_BYTES; length == PIECE_BYTES; ) {
+      byte[] piece = image.read(namesStart + offset + name.size(), PIECE_BYTES);
+      length = 0;
+      while (length < PIECE_BYTES && piece[length] != 0) {
+        length++;
+      }
+      name.write(piece, 0, length);
+    }
+    ByteBuffer text = ByteBuffer.allocate(2 + name.size()).putShort((short) name.size());
+    return new DataInputStream(new ByteArrayInputStream(text.put(name.toByteArray()).array()))
+        .readUTF();
   }
 
   private long slotOf(byte[] name, int seed) {

@@ -42,6 +42,20 @@ public record Location(File file, String inner) {
     return found == null ? new Location(new File(unescape(path).split("!", -1)[0]), "") : found;
   }
 
+  /**
+   * Tells whether a generator has made it up, as Groovy does {@code file:/groovy/shell}: it names
+   * neither a folder nor a file of code, and not even the first folder of its path is there.
+   */
+  public static boolean isMadeUp(String url) {
+    int end = url.indexOf('/', "file:/".length());
+    return url.startsWith("file:/")
+        && end > 0
+        && !url.endsWith("/")
+        && !url.contains(".")
+        && !url.contains("%")
+        && !new File(url.substring("file:".length(), end)).exists();
+  }
+
   /** Tells whether it is a folder without the file of a class. */
   public boolean lacks(String className) {
     return file.isDirectory() && !classFile(className).isFile();

@@ -24,7 +24,7 @@ final class OpenJars {
     if (indexes.isEmpty()) {
       return false;
     }
-    try (CodeFile in = new CodeFile(file)) {
+    try (CodeFile in = CodeFile.open(file)) {
       Hash now = Hashes.of(new Zip(in).directory());
       for (byte[] index : indexes) {
         if (!Hash.of(index).equals(now)) {

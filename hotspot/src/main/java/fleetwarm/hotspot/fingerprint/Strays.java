@@ -50,7 +50,7 @@ public final class Strays {
   }
 
   private @Nullable String adviceFor(File file, File root) {
-    if (coverage.launch.declared.allows(file)) {
+    if (coverage.launch.declared.allows(file) || isJdks(file)) {
       return null;
     } else if (isCovered(file)) {
       remember(folders, root);
@@ -75,6 +75,14 @@ public final class Strays {
           + (". Add --code for the archive that it came from, or " + otherwise);
     }
     return "add --code " + root + ", or " + otherwise;
+  }
+
+  /** Compilers read the JDK's image through this jar, for which the JDK's version stands. */
+  private boolean isJdks(File file) {
+    Inode inode = file.getName().equals("jrt-fs.jar") ? Inode.of(file) : null;
+    return inode != null
+        && inode.equals(
+            Inode.of(new File(coverage.launch.property("java.home"), "lib/jrt-fs.jar")));
   }
 
   /** An archive that has gone before the first look is known only by its name. */

@@ -71,7 +71,7 @@ public final class PrivateNames extends Remapper {
   }
 
   private void inheritFrom(String name) throws ClassNotFoundException {
-    if (name.startsWith("java/")) {
+    if (name.startsWith("java/") || name.startsWith("jdk/internal/jimage/")) {
       inheritFrom(Class.forName(name.replace('/', '.')));
     }
   }

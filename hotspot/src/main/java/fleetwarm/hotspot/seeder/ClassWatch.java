@@ -69,6 +69,7 @@ final class ClassWatch {
   private void lookAt(String name, String url, Set<String> judged) {
     if (judged.contains(url)
         || isJdks(url)
+        || Location.isMadeUp(url)
         || name.startsWith(OUR_AGENT)
         || told.size() == MOST_TOLD) {
       return;

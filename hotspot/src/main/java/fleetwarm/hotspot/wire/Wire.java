@@ -12,9 +12,13 @@ import java.util.Set;
 public final class Wire {
   private Wire() {}
 
-  /** Lets our classes, and only those, reach the JDK's Unsafe and class loaders. */
+  /** Lets our classes, and only those, reach the JDK's Unsafe, class loaders and image. */
   public static void openInternals(Instrumentation instrumentation) {
-    open(instrumentation, "jdk.internal.misc", "jdk.internal.loader");
+    open(
+        instrumentation,
+        "jdk.internal.misc",
+        "jdk.internal.loader",
+        "jdk.internal.jimage.decompressor");
   }
 
   /** Call it before all else here. It is cheap, and fails if this JVM cannot call C. */

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
+import java.lang.invoke.MethodHandles;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -52,9 +55,42 @@ class DeletionsTest extends Builds {
     assertThat(launched("-Djava.class.path=DIR/classes").changedFile()).isNull();
   }
 
+  @Test
+  void classGivenToAJdkLoader_changesNothing_unlikeOneThatItRead() throws Exception {
+    Files.createDirectory(folder.resolve("classes"));
+    Files.write(folder.resolve("classes/Fee.class"), emptyClass("Fee"));
+    startNow();
+    try (var jdks = new URLClassLoader(new URL[] {folder.resolve("classes").toUri().toURL()})) {
+      MethodHandles.privateLookupIn(jdks.loadClass("Fee"), MethodHandles.lookup())
+          .defineClass(emptyClass("FeeAccess"));
+      write("classes/service.log", "started");
+      assertThat(launched("-Djava.class.path=DIR/classes").changedFile()).isNull();
+
+      Files.delete(folder.resolve("classes/Fee.class"));
+      assertThat(launched("-Djava.class.path=DIR/classes").changedFile()).hasName("Fee.class");
+    }
+  }
+
+  @Test
+  void newLinkToAFolderWithoutCode_changesTheBuild_onlyIfAClassCameThatWay() throws Exception {
+    jar("app.jar", "META-INF/MANIFEST.MF", "Class-Path: conf/\n", "Main.class", "one");
+    write("next/shop.properties", "fee=2");
+    startNow();
+    Files.createSymbolicLink(folder.resolve("conf"), folder.resolve("next"));
+    assertThat(launched("-Djava.class.path=DIR/app.jar").changedFile()).isNull();
+
+    loader.define("shop.Fee", "conf");
+
+    assertThat(launched("-Djava.class.path=DIR/app.jar").changedFile()).hasName("Fee.class");
+  }
+
+  private static byte[] emptyClass(String name) {
+    return ClassFile.of().build(ClassDesc.of(name), empty -> {});
+  }
+
   private final class Loader extends ClassLoader {
     void define(String name, String location) throws IOException {
-      byte[] bytes = ClassFile.of().build(ClassDesc.of(name), empty -> {});
+      byte[] bytes = emptyClass(name);
       var source = new CodeSource(folder.resolve(location).toUri().toURL(), new CodeSigner[0]);
       defineClass(name, bytes, 0, bytes.length, new ProtectionDomain(source, null));
     }
