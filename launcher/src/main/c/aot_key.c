@@ -17,7 +17,7 @@ enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, LAYOUT_OPTIONS, LAYOUT, NAME
 
 const char *aot_cache_in(const char *folder) { return format("%s/fleetwarm.aot", folder); }
 
-const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
+static const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
 
 static struct stat facts_of(const char *path) {
   struct stat file;
@@ -92,20 +92,6 @@ static unsigned long long stamp_files(const char *folder, List sources) {
   return stamp;
 }
 
-bool write_aot_key(const char *folder, AotKey key) {
-  const char *cache_sum = sum_file(aot_cache_in(folder)),
-             *draft = format("%s.new", aot_key_in(folder));
-  FILE *file = cache_sum ? fopen(draft, "w") : NULL;
-  if (!file) return false;
-  List lines = {0};
-  ADD(&lines, FORMAT_NAME, key.options_sum, cache_sum, key.sources_sum,
-      join(key.layout_options, " "), join(key.layout, " "),
-      key.name ? format("carried %s", key.name) : "local");
-  add_all(&lines, key.sources.items);
-  int written = fprintf(file, "%s\n", join(lines, "\n"));
-  return fclose(file) == 0 && written > 0 && rename(draft, aot_key_in(folder)) == 0;
-}
-
 static bool differs(const char *sum, const char *kept) { return !sum || !equal(sum, kept); }
 
 // The same options give the same layout, unless they take a share of the memory of a machine that
@@ -114,7 +100,7 @@ static bool has_layout(List key, const Jdk *jdk, const JvmOptions *jvm) {
   const char *options = join(jvm->layout_options, " ");
   bool is_large = sysconf(_SC_PHYS_PAGES) > (30LL << 30) / sysconf(_SC_PAGESIZE);
   return (equal(options, key.items[LAYOUT_OPTIONS]) && !(is_large && strstr(options, "RAM"))) ||
-         equal(join(find_layout(jdk->java, jvm->layout_options).flags, " "), key.items[LAYOUT]);
+         equal(join(find_layout(own_java(jdk), jvm->layout_options).flags, " "), key.items[LAYOUT]);
 }
 
 // It checks what the JVM would too. One that refuses a cache also does without the JDK's own

@@ -1,5 +1,5 @@
 // The JDK does not notice every change to a service's files, and would then run the old classes of
-// its AOT cache. So the cache's folder has a key, whose lines are:
+// its AOT cache. So AotFolder writes a key beside the cache, whose lines are:
 //
 //   the name of this format
 //   the checksum of the options that bear on classes, and of the JDK
@@ -13,20 +13,10 @@
 #include "jdk.h"
 
 const char *aot_cache_in(const char *folder);
-const char *aot_key_in(const char *folder);
 
 // These two give NULL if a file is not as it should be. "sources" are lines of AotSources.
 const char *sum_options(const Jdk *jdk, const JvmOptions *jvm);
 const char *sum_sources(List sources);
-
-typedef struct {
-  const char *options_sum, *sources_sum;
-  const char *name;  // In the cluster, or NULL.
-  List layout_options, layout, sources;
-} AotKey;
-
-// The key appears whole or not at all. Returns whether it did.
-bool write_aot_key(const char *folder, AotKey key);
 
 typedef struct {
   const char *misfit;        // Why the folder does not fit this start, or NULL.

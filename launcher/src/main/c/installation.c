@@ -16,6 +16,11 @@ static bool locale_is_utf8(void) {
   return equal(ask(ITEMS("/usr/bin/locale", "charmap"), ERRORS_IN_OUTPUT).output, "UTF-8\n");
 }
 
+const char *locale_for(const char *paths) {
+  bool is_needed = !is_utf8(paths, 1) && is_utf8(paths, 4) && !locale_is_utf8();
+  return is_needed ? "LC_ALL=C.UTF-8" : NULL;
+}
+
 static Obstacle obstacle_in_path(const char *agent) {
   if (!is_readable_file(agent)) {
     return OBSTACLE("fleetwarm was not built, or was built without a JDK 25",

@@ -44,6 +44,8 @@ Jdk jdk_of(const char *java) {
   return jdk;
 }
 
+const char *own_java(const Jdk *jdk) { return format("%s/bin/java", jdk->folder); }
+
 static bool is_21(const Jdk *jdk) { return MATCHES(jdk->version, "21", "21.*"); }
 
 const char *heap_library_in(const char *home, const Jdk *jdk) {
@@ -109,8 +111,8 @@ bool may_limit_avx(const Jdk *jdk, const JvmOptions *jvm) {
   if (jdk->is_linked) {
     modules = ask(ITEMS(jdk->java, "--list-modules"), ERRORS_IN_OUTPUT);
   } else if (*jvm->module_path) {
-    modules = ask_java(ITEMS(jdk->java, "-p", jvm->module_path, "--add-modules", "ALL-MODULE-PATH",
-                             "--show-module-resolution", "-version"),
+    modules = ask_java(ITEMS(own_java(jdk), "-p", jvm->module_path, "--add-modules",
+                             "ALL-MODULE-PATH", "--show-module-resolution", "-version"),
                        ERRORS_IN_OUTPUT);
   }
   return modules.succeeded && !strstr(modules.output, "jdk.incubator.vector");

@@ -15,6 +15,9 @@ bool is_shim(const char *java);
 
 Jdk jdk_of(const char *java);
 
+// The one behind a shim, which might not pass standard input on.
+const char *own_java(const Jdk *jdk);
+
 const char *heap_library_in(const char *home, const Jdk *jdk);
 
 // It adds the options that are built into the runtime to "jvm".

@@ -91,6 +91,7 @@ int main(int count, char **given) {
     tell_a_node(words[1], variable(HELPERS_WORDS));
     return 0;
   }
+  if (count == 3 && equal(words[0], "--for-prepare")) serve_prepare(words[1]);
   if (count > 3 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 2);
   if (count > 1 && MATCHES(words[0], "java", "doctor")) run_java(home, words);
   const char *prepared = count > 2 && equal(words[0], "prepare") ? words[1] : "";

@@ -44,8 +44,7 @@ void count_plain_start(const char *home, const char *cause, const char *words) {
   }
 }
 
-// As FleetKey.locate finds it, or the empty text if only the JVM can tell.
-static const char *key_file_in(const char *words) {
+const char *key_file_in(const char *words) {
   const char *named = value_of("--key-file", words, variable("FLEETWARM_KEY_FILE"));
   const char *config = variable("XDG_CONFIG_HOME");
   if (!*config && *variable("HOME")) config = format("%s/.config", variable("HOME"));

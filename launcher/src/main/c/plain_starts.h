@@ -10,6 +10,9 @@
 // Starts that process if a cache is named, as start_unseen does. "words" are the agent's options.
 void count_plain_start(const char *home, const char *cause, const char *words);
 
+// As FleetKey.locate finds it, or the empty text if only the JVM can tell.
+const char *key_file_in(const char *words);
+
 // Whether there is nothing to read in the place of the key.
 bool has_no_key(const char *words);
 

@@ -7,81 +7,73 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "aot_carrier.h"
 #include "aot_key.h"
+#include "aot_lock.h"
+#include "aot_options.h"
+#include "aot_recipe.h"
+#include "checksum.h"
 #include "files.h"
 #include "free_memory.h"
+#include "installation.h"
 #include "messages.h"
 #include "own_options.h"
+#include "plain_starts.h"
 #include "processes.h"
 #include "search.h"
 
-// For the handler of signals.
-static volatile sig_atomic_t service, traffic, is_stopped;
-
-enum { GRACE_S = 30 };
-
-static void signal_both(int signal) {
-  if (service > 0) kill(service, signal);
-  if (traffic > 0) kill(traffic, signal);
+// An "order" is the texts that the class Order reads.
+static void tell(List *order, const char *name, const char *const *values) {
+  for (; values && *values; values++) ADD(order, format("%s=%s", name, *values));
 }
 
-// The JVM has listed each class as it loaded it, so nothing is lost.
-static void kill_both(__attribute__((unused)) int signal) { signal_both(SIGKILL); }
-
-static void end_both(void) {
-  signal_both(SIGTERM);
-  signal(SIGALRM, kill_both);
-  unsigned left_s = alarm(0);
-  alarm(left_s > 0 ? left_s : GRACE_S);
-}
-
-static void stop_training(int signal) {
-  is_stopped = signal;
-  end_both();
-}
-
-// Standard output is kept for the folder's name.
-static pid_t start(const char *const *command, bool has_input) {
-  pid_t child = fork();
-  if (child == 0) {
-    if (!has_input) silence(STDIN_FILENO);
-    dup2(STDERR_FILENO, STDOUT_FILENO);
-    become(command[0], command);
+static List order_for(Recipe recipe, const Jdk *jdk) {
+  if (!recipe.options_sum) fail("cannot read all of the service's files.");
+  Layout layout = find_layout(own_java(jdk), recipe.options);
+  if (layout.flags.count == 0)
+    fail(format("java does not start with these options: %s", layout.output));
+  List order = {0};
+  tell(&order, "jdk", ITEMS(real_path(jdk->folder)));
+  if (jdk->is_linked) tell(&order, "linked", ITEMS(""));
+  tell(&order, "jar", ITEMS(recipe.jar));
+  tell(&order, "class-path", ITEMS(recipe.class_path));
+  tell(&order, "module-path", ITEMS(recipe.module_path));
+  tell(&order, "module", ITEMS(recipe.module));
+  tell(&order, "agent", split(recipe.agents, '\n').items);
+  tell(&order, "options-sum", ITEMS(recipe.options_sum));
+  tell(&order, "layout", layout.flags.items);
+  tell(&order, "layout-options", ITEMS(join(about_layout(recipe.options), " ")));
+  for (size_t i = 0; i < recipe.options.count; i++) {
+    const char *option = recipe.options.items[i];
+    if (!is_about_layout(option)) tell(&order, "option", ITEMS(option));
   }
-  return child;
+  return order;
 }
 
-// Runs the service, for as long as "sender" runs if that is not NULL. Returns what failed, or NULL.
-static const char *train(List command, const char *sender) {
-  signal(SIGCHLD, SIG_DFL);
-  service = start(command.items, !sender);
-  if (sender) traffic = start(ITEMS("/bin/sh", "-c", sender), true);
-  for (const int *ending = (int[]){SIGHUP, SIGINT, SIGTERM, 0}; *ending; ending++) {
-    if (signal(*ending, stop_training) == SIG_IGN) signal(*ending, SIG_IGN);
-  }
-  int status = status_of(sender ? traffic : service);
-  const char *ended = sender ? "the command of --while" : "the service";
-  if (sender) {
-    traffic = 0;
-    bool was_running = is_running(service);
-    end_both();
-    int own = status_of(service);
-    alarm(0);
-    // That command may itself have stopped it.
-    bool was_stopped =
-        own == 128 + SIGTERM || own == 128 + SIGINT || (was_running && own == 128 + SIGKILL);
-    if (own != 0 && !was_stopped) {
-      ended = status == 0 ? "the service" : ended;
-      status = status == 0 ? own : status;
-    }
-  }
-  if (is_stopped) return "a signal has stopped the run";
-  return status == 0 ? NULL : format("%s ended with the status %d", ended, status);
+_Noreturn static void become_prepare(const char *home, const char *folder, const Jdk *jdk,
+                                     const char *words, const char *task, List order) {
+  tell(&order, "home", ITEMS(home));
+  tell(&order, "folder", ITEMS(folder));
+  tell(&order, "words", ITEMS(words));
+  char *bytes = (char *)join(order, " "), *end = bytes;
+  const char *locale = locale_for(format("%s%s%s", bytes, key_file_in(words), real_path(".")));
+  if (locale) putenv((char *)locale);
+  for (size_t i = 0; i < order.count; i++) end = stpcpy(end, order.items[i]) + 1;
+  become_with_input(
+      ITEMS(own_java(jdk), format("@%s/conf/aot-tool.options", home), "-cp",
+            format("%s/lib/hotspot/hotspot.jar", home), "fleetwarm.hotspot.aot.Prepare", task),
+      bytes, (size_t)(end - bytes));
 }
 
-static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOptions *jvm,
-                    const char *words) {
+void serve_prepare(const char *step) {
+  List texts = read_texts("/proc/self/fd/0");
+  if (texts.count > 1 && equal(step, "java")) become_java(texts.items);
+  if (texts.count != 1) fail("this option is for the launcher's own use.");
+  const char *text = texts.items[0];
+  const char *sum = equal(step, "sum-file") ? sum_file(text) : sum_sources(split(text, '\n'));
+  exit(sum && fputs(sum, stdout) >= 0 ? 0 : 1);
+}
+
+static List begin(const char *home, const char *folder, const Jdk *jdk, JvmOptions *jvm) {
   Obstacle obstacle = obstacle_to_agent(home, jdk, jvm);
   if (obstacle.why)
     fail(format("cannot make an AOT cache: %s. %s.", in_words(obstacle), obstacle.remedy));
@@ -90,7 +82,21 @@ static Making begin(const char *home, const char *folder, const Jdk *jdk, JvmOpt
   if (jvm->unfit_option) {
     fail(format("no AOT cache is known to be right with %s; leave that out.", jvm->unfit_option));
   }
-  return begin_making(home, folder, recipe_for(jdk, jvm, words));
+  return order_for(recipe_for(jdk, jvm, ""), jdk);
+}
+
+// Gives the id of a child that begins once Training has written a byte to the pipe. Standard output
+// is kept for the folder's name.
+static const char *hold(const char *const *command, const int *ends, bool has_input) {
+  pid_t child = fork();
+  if (child < 0) fail(format("cannot start %s.", command[0]));
+  if (child > 0) return format("%d", (int)child);
+  close(ends[1]);
+  if (read(ends[0], &(char){0}, 1) != 1) _exit(1);
+  close(ends[0]);
+  if (!has_input) silence(STDIN_FILENO);
+  dup2(STDERR_FILENO, STDOUT_FILENO);
+  become(command[0], command);
 }
 
 // A child JVM may copy the service's options, so each JVM writes a list of its own.
@@ -98,33 +104,23 @@ static void make_from_a_run(const char *home, const char *java, const char *fold
                             const char *sender) {
   JvmOptions jvm = read_jvm_options(arguments.items);
   Jdk jdk = jdk_of(java);
-  // Only to fail before the run. The files count as they are after it.
-  begin(home, folder, &jdk, &jvm, "");
-  lock_folder(folder, true);
-
-  List command = {0};
+  List order = begin(home, folder, &jdk, &jvm), command = {0};
+  int lock = lock_folder(folder, true), ends[2];
   ADD(&command, java, format("@%s/conf/java.options", home));
   if (lacks_agents_module(&jvm)) ADD(&command, ADD_AGENTS_MODULE);
   ADD(&command, format("-XX:DumpLoadedClassList=%s/%%p", drafts_in(folder)));
   add_all(&command, arguments.items);
-  const char *failure = train(command, sender);
-  const char *class_list = format("%s/pid%d", drafts_in(folder), (int)service);
-  service = traffic = 0;
-  if (failure || !exists(class_list)) remove_drafts(folder);
-  if (failure) fail(format("%s, so no cache was made.", failure));
-  if (!exists(class_list)) {
-    fail("the JVM listed no classes. A script that stands for java must exec it.");
-  }
-  Making making = begin_making(home, folder, recipe_for(&jdk, &jvm, ""));
-  dump_classes(&making, read_file(class_list, NULL));
-  if (is_stopped) fail("a signal has stopped the run, so no cache was made.");
-  install_draft(&making, NULL);
-  puts(folder);
+  if (pipe(ends) != 0) fail("cannot make a pipe.");
+  tell(&order, "service", ITEMS(hold(command.items, ends, !sender)));
+  if (sender) tell(&order, "traffic", ITEMS(hold(ITEMS("/bin/sh", "-c", sender), ends, true)));
+  tell(&order, "pipe", ITEMS(format("%d", lasting(ends[1]))));
+  lasting(lock);
+  become_prepare(home, folder, &jdk, "", "run", order);
 }
 
 // A chosen seeder has real traffic, and its container ends as a whole if memory runs out.
 static void spare_the_service(const char *classes) {
-  enum { LEAST_MB = 400, CLASSES_PER_MB = 25 };
+  enum { LEAST_MB = 460, CLASSES_PER_MB = 25 };
   long long needed_mb = LEAST_MB + (long long)split(classes, '\n').count / CLASSES_PER_MB;
   long long free_mb = free_memory() >> 20;
   if (free_mb < needed_mb) {
@@ -143,15 +139,13 @@ static void make_from_a_seeder(const char *home, const char *class_list, const c
   const char *classes = read_file(class_list, NULL);
   if (!is_told_to_seed(recipe)) spare_the_service(classes);
   await_folder(folder);
-  if (!lock_folder(folder, false))
+  if (lasting(lock_folder(folder, false)) < 0)
     fail(format("made no AOT cache: another process is at work in %s.", folder));
-  Making making = begin_making(home, folder, recipe);
-  const char *name = name_of(&making);
-  bool is_fetched = name && fetch_draft(&making, name, build);
-  if (!is_fetched) dump_classes(&making, classes);
-  install_draft(&making, name);
-  say(format("the AOT cache is in %s", folder));
-  if (!is_fetched && !(name && publish_cache(&making, name, build))) exit(1);
+  Jdk jdk = jdk_of(recipe.java);
+  List order = order_for(recipe, &jdk);
+  tell(&order, "build", ITEMS(build));
+  tell(&order, "classes", ITEMS(classes));
+  become_prepare(home, folder, &jdk, recipe.words, "seeder", order);
 }
 
 static AotFit fit_of(const char *home, const char *folder, const Jdk *jdk, List arguments) {
@@ -162,7 +156,6 @@ static AotFit fit_of(const char *home, const char *folder, const Jdk *jdk, List 
 
 // This comes before a start, which must go on whatever happens here.
 static void fetch(const char *home, const char *folder, List arguments, const char *words) {
-  signal(SIGCHLD, SIG_DFL);
   pid_t child = fork();
   if (child != 0) {
     if (status_of(child) == 0) puts(folder);
@@ -170,22 +163,19 @@ static void fetch(const char *home, const char *folder, List arguments, const ch
   }
   Jdk jdk = jdk_of(find_java(NULL));
   AotFit fit = fit_of(home, folder, &jdk, arguments);
-  if (fit.name) drop_if_revoked(home, folder, (Recipe){.java = jdk.java, .words = words}, fit.name);
-  if (!fit.misfit) exit(exists(aot_key_in(folder)) ? 0 : 1);
+  if (fit.name) {
+    List order = {0};
+    tell(&order, "name", ITEMS(fit.name));
+    become_prepare(home, folder, &jdk, words, "drop-if-revoked", order);
+  }
+  if (!fit.misfit) exit(0);
   // Of those that share a folder one fetches, and its failure is theirs too.
-  bool is_first = lock_folder(folder, false);
+  bool is_first = lasting(lock_folder(folder, false)) >= 0;
   if (!is_first) await_folder(folder);
   if (!fit_of(home, folder, &jdk, arguments).misfit) exit(0);
   if (!is_first) fail(format("another process was to fill %s, and has not.", folder));
   JvmOptions jvm = read_jvm_options(arguments.items);
-  Making making = begin(home, folder, &jdk, &jvm, words);
-  const char *name = name_of(&making);
-  if (!name || !fetch_draft(&making, name, "")) {
-    remove(making.draft);
-    exit(1);
-  }
-  install_draft(&making, name);
-  exit(0);
+  become_prepare(home, folder, &jdk, words, "fetch", begin(home, folder, &jdk, &jvm));
 }
 
 typedef struct {
@@ -221,6 +211,7 @@ static Request read_words(List words) {
 
 void prepare_aot(const char *home, List words, List arguments) {
   Request request = read_words(words);
+  signal(SIGCHLD, SIG_DFL);
   if (request.class_list) {
     make_from_a_seeder(home, request.class_list, request.build);
   } else if (!request.folder || arguments.count == 0) {

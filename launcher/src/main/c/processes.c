@@ -33,11 +33,6 @@ void silence(int descriptor) {
   }
 }
 
-bool is_running(int child) {
-  siginfo_t end = {0};
-  return waitid(P_PID, child, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid == 0;
-}
-
 int status_of(int child) {
   int status;
   if (child < 0 || TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) != child) return 127;
@@ -51,20 +46,29 @@ _Noreturn static void become_own(const char *const *command, const char *const *
   become(command[0], command);
 }
 
-// The file is its standard input, which a script that stands for java passes on.
-_Noreturn static void become_java(const char *const *command) {
+int lasting(int descriptor) {
+  int copy = fcntl(descriptor, F_DUPFD, STDERR_FILENO + 1);
+  close(descriptor);
+  return copy;
+}
+
+void become_with_input(const char *const *command, const char *bytes, size_t length) {
+  signal(SIGXFSZ, SIG_IGN);
+  int file = memfd_create("input", 0);
+  if (pwrite(file, bytes, length, 0) != (ssize_t)length || dup2(file, STDIN_FILENO) < 0) {
+    fail(format("cannot write the input for %s: %s", command[0], strerror(errno)));
+  }
+  drop_java_options();
+  become(command[0], command);
+}
+
+void become_java(const char *const *command) {
   List shown = {0};
   ADD(&shown, command[0]);
   if (*command[1] == '@') ADD(&shown, command[1]);  // One such file cannot name another.
   const char *text = as_argument_file(command + shown.count);
   ADD(&shown, "@/proc/self/fd/0");
-  signal(SIGXFSZ, SIG_IGN);
-  int file = memfd_create("arguments", 0);
-  if (write(file, text, strlen(text)) != (ssize_t)strlen(text) || dup2(file, STDIN_FILENO) < 0) {
-    fail(format("cannot write the arguments for %s: %s", command[0], strerror(errno)));
-  }
-  drop_java_options();
-  become(command[0], shown.items);
+  become_with_input(shown.items, text, strlen(text));
 }
 
 static Answer answer_of(const char *const *command, const char *const *variables, Errors errors,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <stdbool.h>
+#include <stddef.h>
 
 // The command's first word is the name that the program sees.
 _Noreturn void become(const char *program, const char *const *command);
@@ -25,6 +26,10 @@ Answer ask_with(const char *const *command, const char *const *variables);
 
 // For a command of java's whose words may be private. It gets them as an @file with no name.
 Answer ask_java(const char *const *command, Errors errors);
+_Noreturn void become_java(const char *const *command);
+
+// For a JVM of our own.
+_Noreturn void become_with_input(const char *const *command, const char *bytes, size_t length);
 
 // The command's environment gains these texts of the form NAME=VALUE, which may be private.
 void start_detached(const char *const *command, const char *const *variables);
@@ -47,5 +52,5 @@ void silence(int descriptor);
 // Waits for a child, and gives its status as a shell does.
 int status_of(int child);
 
-// It leaves the status to be asked for.
-bool is_running(int child);
+// Gives the descriptor a number that is no standard one, and that the next program keeps.
+int lasting(int descriptor);

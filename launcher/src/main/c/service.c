@@ -122,7 +122,7 @@ static void tell_await(const char *home, const char *java, const JvmOptions *jvm
   List teller = {0}, variables = {0};
   ADD(&teller, java, "-Xmx32m", "-cp", format("%s/lib/instance.jar", home),
       "fleetwarm.sharing.cli.CannotSeed");
-  ADD(&variables, format(HELPERS_WORDS "=%s", words));
+  ADD(&variables, format(HELPERS_WORDS "=%s", words), locale_for(key_file_in(words)));
   if (jvm->program.count > 0 || !jvm->has_unread_file) {
     ADD(&variables, format("FLEETWARM_HELPER_PROGRAM=%s", join(jvm->program, " ")));
   }

@@ -5,59 +5,68 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
 import fleetwarm.sharing.cli.UsageException;
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Publishes an AOT cache or fetches one, for the launcher. The cache is a build of its own, whose
- * entries are its {@link Pieces}. So it is sealed and kept as any code is, and only a key that may
- * publish code can publish it. Each seeder attaches it to its own build.
+ * Publishes an AOT cache or fetches one. The cache is a build of its own, whose entries are its
+ * {@link Pieces}. So it is sealed and kept as any code is, and only a key that may publish code can
+ * publish it. Each seeder attaches it to its own build.
  */
-public final class AotCarrier {
+final class AotCarrier {
   private static final long SAVE_MS = 60_000;
 
-  private AotCarrier() {}
+  final String name;
+  private final Order order;
 
-  /**
-   * Takes what to do, the agent's words, the cache's name, and then: for "fetch" its file and a
-   * seeder's fingerprint, which may be empty; for "publish" those and the file's sum; for
-   * "drop-if-revoked" its key and its file. All but the first and third come after a "=". A fetch
-   * prints the sum that was published.
-   */
-  public static void main(String[] words) throws InterruptedException {
-    String failure = "fetched no AOT cache";
+  AotCarrier(Order order, String name) {
+    this.order = order;
+    this.name = name;
+  }
+
+  void fetch(File draft) throws IOException, InterruptedException {
     try {
-      Path file = Path.of(words[3].substring(1));
-      String other = words[4].substring(1);
-      switch (words[0]) {
-        case "publish" -> {
-          failure = "published no AOT cache";
-          attach(config(words), other);
-          publish(config(words), file, words[5].substring(1));
-        }
-        case "fetch" -> {
-          System.out.print(new Delivery().fetch(config(words), file));
-          attach(config(words), other);
-        }
-        default -> {
-          failure = "the folder keeps its AOT cache, whether or not that is revoked";
-          dropIfRevoked(config(words), file, Path.of(other));
-        }
+      CacheClient.Config config = config();
+      String published = new Delivery().fetch(config, draft.toPath());
+      if (!published.equals(new Launcher(order).sumFile(draft))) {
+        throw new IOException("the AOT cache from the cluster is damaged");
       }
-    } catch (IOException | UsageException e) {
-      System.err.println("fleetwarm: " + failure + ": " + e.getMessage());
-      System.exit(1);
+      attach(config, order.get("build"));
+    } catch (IOException e) {
+      throw new IOException("fetched no AOT cache: " + e.getMessage(), e);
     }
-    System.out.flush();
-    System.exit(0);
+  }
+
+  void publish(File cache) throws IOException, InterruptedException {
+    try {
+      CacheClient.Config config = config();
+      attach(config, order.get("build"));
+      publishPieces(config, cache.toPath(), new Launcher(order).sumFile(cache));
+    } catch (IOException e) {
+      throw new IOException("published no AOT cache: " + e.getMessage(), e);
+    }
+  }
+
+  boolean findsRevoked() throws IOException, InterruptedException {
+    return new Delivery().findsRevoked(config());
   }
 
   /** A cache of classes is the same for every cohort, and no name may come to mean it. */
-  private static CacheClient.Config config(String[] words) throws UsageException, IOException {
+  private CacheClient.Config config() throws IOException {
+    try {
+      CacheOptions cache = cacheOptions();
+      return new CacheClient.Config(cache.addresses(), cache.key(), Attachment.buildOf(name), "")
+          .through(cache.approach());
+    } catch (UsageException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private CacheOptions cacheOptions() throws UsageException {
     CacheOptions cache = new CacheOptions();
-    Arguments arguments = Arguments.ofAgent(words[1].substring(1));
+    Arguments arguments = Arguments.ofAgent(order.get("words"));
     for (String option = arguments.skipToOption();
         option != null;
         option = arguments.skipToOption()) {
@@ -67,17 +76,7 @@ public final class AotCarrier {
     if (!cache.namesACache()) {
       throw new UsageException("name the cache, with --cache or FLEETWARM_CACHE");
     }
-    return new CacheClient.Config(cache.addresses(), cache.key(), Attachment.buildOf(words[2]), "")
-        .through(cache.approach());
-  }
-
-  private static void dropIfRevoked(CacheClient.Config config, Path key, Path file)
-      throws IOException, InterruptedException {
-    if (new Delivery().findsRevoked(config)) {
-      Files.deleteIfExists(key);
-      Files.deleteIfExists(file);
-      System.err.println("fleetwarm: deleted " + file + ": it is revoked");
-    }
+    return cache;
   }
 
   private static void attach(CacheClient.Config config, String build)
@@ -91,7 +90,7 @@ public final class AotCarrier {
   }
 
   /** The contents come last, so whoever gets them can get every piece. */
-  private static void publish(CacheClient.Config config, Path file, String sum)
+  private static void publishPieces(CacheClient.Config config, Path file, String sum)
       throws IOException, InterruptedException {
     List<byte[]> pieces = Pieces.cut(file);
     // A pack has the hottest first. So of two seeders' caches, all of the earlier one comes first.

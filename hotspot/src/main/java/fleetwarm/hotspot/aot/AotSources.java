@@ -18,8 +18,8 @@ import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 
 /**
- * Tells the launcher every place that a service's classes may come from, so that it can do without
- * an AOT cache once one has changed. Each line is a kind and a path:
+ * Lists every place that a service's classes may come from, so that a start can do without an AOT
+ * cache once one has changed. Each line is a kind and a path:
  *
  * <ul>
  *   <li>{@code jar}: its bytes and its time count.
@@ -42,24 +42,17 @@ public final class AotSources {
 
   private AotSources() {}
 
-  /**
-   * Takes the values of -jar, -cp and -p, and the other agents' jars on a line each. Each comes
-   * after a "=", lest java expand a wildcard.
-   */
-  public static void main(String[] arguments) {
-    try {
-      list(arguments[0].substring(1), arguments[1].substring(1), arguments[2].substring(1))
-          .forEach(System.out::println);
-      for (String agent : arguments[3].substring(1).lines().toList()) {
-        if (arguments[2].length() > 1) {
-          throw new IOException("none is known to be right with a module path beside an agent");
-        }
-        System.out.println(agentsLine(new File(agent)));
+  static List<String> list(Order order) throws IOException {
+    String modulePath = Order.decode(order.get("module-path"));
+    List<String> lines =
+        list(Order.decode(order.get("jar")), Order.decode(order.get("class-path")), modulePath);
+    for (String agent : order.all("agent")) {
+      if (!modulePath.isEmpty()) {
+        throw new IOException("none is known to be right with a module path beside an agent");
       }
-    } catch (IOException e) {
-      System.err.println("fleetwarm: cannot make an AOT cache: " + e.getMessage());
-      System.exit(1);
+      lines.add(agentsLine(new File(Order.decode(agent))));
     }
+    return lines;
   }
 
   static List<String> list(String jar, String classPath, String modulePath) throws IOException {

@@ -1,5 +1,5 @@
 /**
- * Helps the launcher to make an AOT cache, and to send it through the cluster. These run as
- * programs of their own, on the main thread and the client's.
+ * Makes an AOT cache, and sends it through the cluster. This runs as a program of its own, on the
+ * main thread and the client's.
  */
 package fleetwarm.hotspot.aot;

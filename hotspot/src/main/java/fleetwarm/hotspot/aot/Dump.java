@@ -1,0 +1,91 @@
+package fleetwarm.hotspot.aot;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Has a JVM that runs none of the service's code make the folder's draft, from the jars and a list
+ * of names. So the cache holds none of the service's values, and a wrong list costs only time.
+ */
+record Dump(Order order, AotFolder folder) {
+  private static final int LAST_CHARS_SHOWN = 1000;
+  private static final Pattern OF_BUILT_IN_LOADER = Pattern.compile("[^@# ][^ ]*( id: [^ ]*)?");
+
+  /** Takes what {@code -XX:DumpLoadedClassList} has written so far. */
+  void make(String classes) throws IOException, InterruptedException {
+    Launcher.Answer dump = new Launcher(order).runJava(command(classes));
+    String output = dump.output();
+    if (!dump.succeeded() || !folder.draft().isFile()) {
+      String end = output.substring(Math.max(0, output.length() - LAST_CHARS_SHOWN));
+      throw new IOException("the JVM made no AOT cache: " + end);
+    }
+  }
+
+  private List<String> command(String classes) throws IOException {
+    List<String> words = new ArrayList<>();
+    words.add(order.get("jdk") + "/bin/java");
+    words.add("@" + order.get("home") + "/conf/aot.options");
+    words.add("-XX:SharedClassListFile=" + Order.encode(choose(classes).getPath()));
+    words.add("-XX:SharedArchiveFile=" + Order.encode(folder.draft().getPath()));
+    words.addAll(order.all("layout"));
+    words.addAll(order.all("option"));
+    // Another agent would get none of the service's classes from the cache: see OtherAgents.
+    if (order.all("agent").isEmpty()) {
+      String jar = order.get("jar");
+      addIfGiven(words, "-cp", jar.isEmpty() ? upToLastJar(order.get("class-path")) : jar);
+    }
+    addIfGiven(words, "-p", order.get("module-path"));
+    addIfGiven(words, "-m", order.get("module"));
+    return words;
+  }
+
+  private static void addIfGiven(List<String> words, String option, String value) {
+    if (!value.isEmpty()) {
+      words.addAll(List.of(option, value));
+    }
+  }
+
+  /**
+   * Classes of the service's own loaders are left out: the JVM would know them by a CRC alone. So
+   * are its lambda forms, which would change classes of the JDK that a seeder's code has claims on.
+   * Another agent may change the classes of lambdas as the JDK makes them, so then those are too.
+   */
+  private File choose(String classes) throws IOException {
+    StringBuilder chosen = new StringBuilder();
+    copy(Contents.read(new File(order.file("jdk"), "lib/classlist")), List.of("@lambda-"), chosen);
+    copy(classes, order.all("agent").isEmpty() ? List.of("@lambda-proxy ") : List.of(), chosen);
+    File file = folder.draft("cache.list");
+    Contents.write(file, chosen.toString());
+    return file;
+  }
+
+  /**
+   * The last line of a list that is still being written may be a part of one. Of the lines that
+   * name no class, those stay that start with one of the extras.
+   */
+  private static void copy(String list, List<String> extras, StringBuilder to) {
+    for (String line : list.substring(0, list.lastIndexOf('\n') + 1).split("\n", -1)) {
+      if (extras.stream().anyMatch(line::startsWith)) {
+        to.append(line).append('\n');
+      } else if (OF_BUILT_IN_LOADER.matcher(line).matches()) {
+        to.append(line, 0, (line + " ").indexOf(' ')).append('\n');
+      }
+    }
+  }
+
+  /** The JVM refuses a cache whose path has a folder with files, but lets a start add to it. */
+  private static String upToLastJar(String classPath) throws IOException {
+    List<String> entries = new ArrayList<>(List.of(classPath.split(":", -1)));
+    while (!entries.isEmpty()) {
+      File last = new File(Order.decode(entries.getLast()));
+      if (last.isFile() || last.getName().equals("*")) {
+        break;
+      }
+      entries.removeLast();
+    }
+    return String.join(":", entries);
+  }
+}
