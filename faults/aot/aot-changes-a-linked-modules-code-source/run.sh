@@ -22,7 +22,7 @@ set -- -p app/pay.jar -m pay/pay.Main
 cp store/pay.jar app
 prepare "$@"
 start "control: no link" "$@"
-used_cache
+used_cache_for_the_jdk
 end_of_control
 ln -sf ../store/pay.jar app/pay.jar
 rm -r aot

@@ -30,4 +30,5 @@ used_cache
 end_of_control
 prepare -p pay.jar -m pay/pay.Main
 start "the module path" -p pay.jar -m pay/pay.Main
+used_cache_for_the_jdk
 finish

@@ -52,7 +52,8 @@ control() {
   restore
   prepare "$@" : first
   change "control: $*" "$@" :
-  cmp -s expected got && grep -q 'Fees source: shared objects file' loads.log || broken "the control failed: $(cat report got.err)"
+  cmp -s expected got && if [ "$1" = -p ]; then used_cache_for_the_jdk; else grep -q 'Fees source: shared objects file' loads.log; fi ||
+    broken "the control failed: $(cat report got.err)"
 }
 
 mkdir empty

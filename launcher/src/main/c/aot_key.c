@@ -95,10 +95,11 @@ static unsigned long long stamp_files(const char *folder, List sources) {
 static bool differs(const char *sum, const char *kept) { return !sum || !equal(sum, kept); }
 
 // The same options give the same layout, unless they take a share of the memory of a machine that
-// is too large for compressed references.
+// is too large for compressed references. That may be this one, or the maker's.
 static bool has_layout(List key, const Jdk *jdk, const JvmOptions *jvm) {
   const char *options = join(jvm->layout_options, " ");
-  bool is_large = sysconf(_SC_PHYS_PAGES) > (30LL << 30) / sysconf(_SC_PAGESIZE);
+  bool is_large = sysconf(_SC_PHYS_PAGES) > (30LL << 30) / sysconf(_SC_PAGESIZE) ||
+                  (strstr(key.items[LAYOUT], "-UseCompressedOops") && !strstr(options, "+UseZGC"));
   return (equal(options, key.items[LAYOUT_OPTIONS]) && !(is_large && strstr(options, "RAM"))) ||
          equal(join(find_layout(own_java(jdk), jvm->layout_options).flags, " "), key.items[LAYOUT]);
 }

@@ -12,7 +12,7 @@ bool is_about_layout(const char *option) {
                  "-XX:InitialHeapSize=*", "-XX:MaxRAM*", "-XX:MinRAM*", "-XX:InitialRAM*",
                  "-XX:[+-]Use*GC", "-XX:[+-]UseCompressedOops", "-XX:[+-]UseCompactObjectHeaders",
                  "-XX:ObjectAlignmentInBytes=*", "-XX:[+-]CompactStrings", "-XX:[+-]AggressiveHeap",
-                 "-XX:G1HeapRegionSize=*");
+                 "-XX:G1HeapRegionSize=*", "-XX:ErgoHeapSizeLimit=*");
 }
 
 List about_layout(List options) {
@@ -89,7 +89,17 @@ static void note_setting_of_agent(JvmOptions *jvm, const char *setting) {
   }
 }
 
+// An output has the decorators of the last option that names it, which may be one of ours.
+static void note_log(JvmOptions *jvm, const char *option) {
+  const char *rest = after(after(option, ':'), ':'), *output = before(rest, ':');
+  const char *decorators = before(after(rest, ':'), ':');
+  if (MATCHES(output, "", "stdout", "#0")) jvm->output_decorators = decorators;
+  if (MATCHES(output, "stderr", "#1")) jvm->error_decorators = decorators;
+}
+
 void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
+  if (MATCHES(option, "-Xlog", "-Xlog:*") && !MATCHES(option, "-Xlog:async*"))
+    note_log(jvm, option);
   if (is_about_layout(option)) ADD(&jvm->layout_options, option);
   note_setting_of_agent(jvm, option);
   // A cache is made only beside an agent that AotSources knows, and fits only that very jar.
@@ -103,7 +113,7 @@ void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
     ADD(&jvm->agents, after(option, ':'));
   }
   if (MATCHES(option, "-agentlib:*", "-agentpath:*", "-Xrun*", "-Xshare:*", "-Xbootclasspath*",
-              "--patch-module=*", "--upgrade-module-path=*", "--source=*",
+              "--patch-module=*", "--upgrade-module-path=*", "--limit-modules=*", "--source=*",
               "-Djava.system.class.loader=*", "-XX:Shared*File=*", "-XX:*AOT*=*", "-XX:[+-]AOT*") ||
       (MATCHES(option, "-Duser.dir=*") && !is_same_file(value, "."))) {
     jvm->unfit_option = before(before(option, '='), '/');

@@ -1,5 +1,6 @@
 #include "aot_recipe.h"
 
+#include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -48,6 +49,21 @@ const char *drafts_in(const char *folder) {
   return drafts;
 }
 
+static const char *recipe_of(const char *class_list) {
+  return format("%.*s", (int)(strlen(class_list) - strlen(LIST_ENDING)), class_list);
+}
+
+// A JVM keeps its list open, and the kernel gives no lease on a file that is open for writing.
+static bool is_abandoned(const char *class_list) {
+  int descriptor = open(class_list, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  // The signal for a broken lease must not end this start.
+  bool is_free =
+      fcntl(descriptor, F_SETSIG, SIGURG) == 0 && fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0;
+  close(descriptor);
+  return is_free;
+}
+
 // Starts that are never chosen to seed leave theirs, in a folder that may outlive them.
 // So this removes old ones, and tells whether there is room for more.
 static bool tidy_drafts(const char *drafts) {
@@ -57,6 +73,10 @@ static bool tidy_drafts(const char *drafts) {
     const char *path = format("%s/%s", drafts, names.items[i]);
     struct stat file;
     if (lstat(path, &file) == 0 && file.st_mtime < time(NULL) - DAY_S) unlink(path);
+    if (names.count >= MOST_FILES && MATCHES(path, "*" LIST_ENDING) && is_abandoned(path)) {
+      unlink(recipe_of(path));
+      unlink(path);
+    }
   }
   return names_in(drafts).count < MOST_FILES;
 }
@@ -85,7 +105,7 @@ const char *keep_recipe(const char *folder, Recipe recipe) {
 Recipe recipe_beside(const char *class_list) {
   List texts = {0};
   if (MATCHES(class_list, "*" LIST_ENDING)) {
-    texts = read_texts(format("%.*s", (int)(strlen(class_list) - strlen(LIST_ENDING)), class_list));
+    texts = read_texts(recipe_of(class_list));
   }
   if (texts.count < FIRST_OPTION) fail(format("there is no recipe beside %s.", class_list));
   const char **text = texts.items;

@@ -38,7 +38,9 @@ static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const 
   ADD(command, format("-XX:AOTCache=%s", aot_cache_in(folder)),
       format("-Dfleetwarm.jars=%llu", fit.stamp));
   // If the JVM finds that the cache is not for it, it says so and does without.
-  ADD(command, "-Xlog:aot*=off,cds*=off", "-Xlog:aot=error:stderr");
+  const char *output = jvm->output_decorators, *errors = jvm->error_decorators;
+  ADD(command, format("-Xlog:aot*=off,cds*=off%s", output ? format(":stdout:%s", output) : ""),
+      format("-Xlog:aot=error:stderr%s", errors ? format(":%s", errors) : ""));
 }
 
 static void add_agent(List *command, const char *agent, const JvmOptions *jvm,

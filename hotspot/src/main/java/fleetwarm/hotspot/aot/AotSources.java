@@ -69,6 +69,7 @@ public final class AotSources {
     if (sources.seen.isEmpty()) {
       throw new IOException("it needs jars, named by -jar, -cp or -p");
     }
+    SignedPackages.requireUnshared(sources.seen);
     return sources.lines;
   }
 
@@ -127,13 +128,21 @@ public final class AotSources {
       addNamed(file);
       return;
     }
-    File folder = Objects.requireNonNullElse(file.getParentFile(), new File("."));
-    lines.add(line("jars", folder));
-    for (File each : filesIn(folder)) {
-      if (isJar(each)) {
-        addNamed(each);
-      }
+    lines.add(line("jars", folderOf(file)));
+    for (File each : jarsUnder(file)) {
+      addNamed(each);
     }
+  }
+
+  /** Those that a wildcard stands for, and none for any other entry. */
+  static List<File> jarsUnder(File entry) {
+    return entry.getName().equals("*")
+        ? filesIn(folderOf(entry)).stream().filter(AotSources::isJar).toList()
+        : List.of();
+  }
+
+  private static File folderOf(File wildcard) {
+    return Objects.requireNonNullElse(wildcard.getParentFile(), new File("."));
   }
 
   /** The JVM follows links in what the class path names, and not in what a manifest does. */
@@ -198,7 +207,7 @@ public final class AotSources {
     }
   }
 
-  private static JarFile open(File file) throws IOException {
+  static JarFile open(File file) throws IOException {
     try {
       return new JarFile(file, false);
     } catch (IOException e) {

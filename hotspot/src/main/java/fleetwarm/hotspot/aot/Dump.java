@@ -2,8 +2,11 @@ package fleetwarm.hotspot.aot;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.module.ModuleFinder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -56,10 +59,32 @@ record Dump(Order order, AotFolder folder) {
   private File choose(String classes) throws IOException {
     StringBuilder chosen = new StringBuilder();
     copy(Contents.read(new File(order.file("jdk"), "lib/classlist")), List.of("@lambda-"), chosen);
-    copy(classes, order.all("agent").isEmpty() ? List.of("@lambda-proxy ") : List.of(), chosen);
+    if (order.get("module-path").isEmpty()) {
+      copy(classes, order.all("agent").isEmpty() ? List.of("@lambda-proxy ") : List.of(), chosen);
+    } else {
+      copy(ofTheJdk(classes), List.of(), chosen);
+    }
     File file = folder.draft("cache.list");
     Contents.write(file, chosen.toString());
     return file;
+  }
+
+  /**
+   * A cached class of the module path would get another package and code source than a loaded one.
+   * And one of the class path would bring its supertypes along.
+   */
+  private static String ofTheJdk(String list) {
+    Set<String> packages = new HashSet<>();
+    ModuleFinder.ofSystem()
+        .findAll()
+        .forEach(each -> packages.addAll(each.descriptor().packages()));
+    return Pattern.compile("(?m)^([^ \\n]*)/.*\\n|^.*\\n")
+        .matcher(list)
+        .replaceAll(
+            line ->
+                line.group(1) != null && packages.contains(line.group(1).replace('/', '.'))
+                    ? "$0"
+                    : "");
   }
 
   /**
@@ -81,7 +106,7 @@ record Dump(Order order, AotFolder folder) {
     List<String> entries = new ArrayList<>(List.of(classPath.split(":", -1)));
     while (!entries.isEmpty()) {
       File last = new File(Order.decode(entries.getLast()));
-      if (last.isFile() || last.getName().equals("*")) {
+      if (last.isFile() || !AotSources.jarsUnder(last).isEmpty()) {
         break;
       }
       entries.removeLast();

@@ -40,7 +40,9 @@ final class AddedOptions {
     System.clearProperty(PROPERTY);
     int end = first + 1;
     while (end < options.size() && !options.get(end - 1).startsWith(LAST)) {
-      end++;
+      if (options.get(end++).startsWith("-XX:AOTCache=")) {
+        clearPropertiesOfModules();
+      }
     }
     try {
       joinOnCommandLine();
@@ -50,6 +52,20 @@ final class AddedOptions {
       }
     } catch (RuntimeException | LinkageError e) {
       // Such a JVM takes no shared code either, and the instance says so.
+    }
+  }
+
+  /** The JDK does that as it builds the boot layer, but not if that comes from an AOT cache. */
+  private static void clearPropertiesOfModules() {
+    for (String kind :
+        new String[] {
+          "addmods.", "addexports.", "addopens.", "addreads.", "enable.native.access."
+        }) {
+      int next = 0;
+      while (System.clearProperty("jdk.module.".concat(kind).concat(Integer.toString(next)))
+          != null) {
+        next++;
+      }
     }
   }
 

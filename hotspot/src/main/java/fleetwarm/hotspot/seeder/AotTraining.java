@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.aot.Attachment;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.wire.Child;
 import fleetwarm.protocol.Hash;
@@ -57,7 +58,12 @@ final class AotTraining {
 
   /** The first call, which must come once the traffic is enough, starts the work. */
   void begin() {
-    if (classList != null) {
+    if (classList != null && !VmClass.anyAreArchived()) {
+      log.println(
+          "fleetwarm: made no AOT cache: this JVM has no archive of classes, so a start with one would get none of its code."
+              + " Give jlink --generate-cds-archive, or run 'java -Xshare:dump' with these options.");
+      classList = null;
+    } else if (classList != null) {
       File engine = (File) ((Supplier<?>) AotTraining.class.getClassLoader()).get();
       String launcher = engine.getParent() + "/../../fleetwarm";
       try {
