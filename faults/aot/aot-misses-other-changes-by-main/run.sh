@@ -43,7 +43,7 @@ change() {
   restore
   timeout 60 "$launcher" java --aot aot -- $jvm -Xlog:class+load:file=loads.log::filecount=0 "$@" </dev/null >got 2>got.err
   echo "exit $?" >>got
-  used_cache
+  if [ "$1" = -p ]; then used_cache_for_the_jdk; else used_cache; fi
   compare "$title"
 }
 
@@ -52,7 +52,7 @@ control() {
   restore
   prepare "$@" : first
   change "control: $*" "$@" :
-  cmp -s expected got && if [ "$1" = -p ]; then used_cache_for_the_jdk; else grep -q 'Fees source: shared objects file' loads.log; fi ||
+  cmp -s expected got && { [ "$1" = -p ] || grep -q 'Fees source: shared objects file' loads.log; } ||
     broken "the control failed: $(cat report got.err)"
 }
 

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 final class Admission extends ChannelInboundHandlerAdapter {
   private static final long LOG_INTERVAL_NS = 60_000_000_000L;
 
-  /** Closing takes a moment, in which these places take those who come. */
+  /** Netty accepts so many at a time. The next ones wait until the displaced are closed. */
   private static final int SPARE_PLACES = 16;
 
   private final int limit;
@@ -55,13 +55,11 @@ final class Admission extends ChannelInboundHandlerAdapter {
     if (open.get() >= limit - SPARE_PLACES) {
       closeOldestStranger(context.channel());
     }
-    if (open.get() >= limit) {
+    if (open.get() - closing >= limit) {
       socket.unsafe().closeForcibly(); // It has no event loop yet that could close it.
       return;
     }
-    if (open.incrementAndGet() >= limit && closing > 0) {
-      context.channel().config().setAutoRead(false); // The next one waits for a place that is due.
-    }
+    open.incrementAndGet();
     synchronized (this) {
       strangers.add(socket); // Here, since a busy event loop would make it seem young.
     }
@@ -105,6 +103,7 @@ final class Admission extends ChannelInboundHandlerAdapter {
       Channel oldest = oldestFirst.next();
       oldestFirst.remove();
       closing++;
+      listener.config().setAutoRead(false);
       var unused =
           oldest
               .close()
@@ -113,8 +112,7 @@ final class Admission extends ChannelInboundHandlerAdapter {
   }
 
   private void acceptAgain(Channel listener) {
-    closing--;
-    listener.config().setAutoRead(true);
+    listener.config().setAutoRead(--closing == 0);
   }
 
   private void warn() {
