@@ -66,8 +66,12 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
     if (isJdk21) {
       arguments.add("-Dfleetwarm.jdk21=true");
     }
-    if (collector.equals("Z") && arguments.contains("-XX:+VerifyAfterGC")) {
-      arguments.addAll(List.of("-XX:+ZVerifyRoots", "-XX:+ZVerifyObjects"));
+    if (collector.equals("Z")) {
+      // Its barriers take their slow paths only while it collects.
+      arguments.add("-XX:ZCollectionIntervalMinor=0.1");
+      if (arguments.contains("-XX:+VerifyAfterGC")) {
+        arguments.addAll(List.of("-XX:+ZVerifyRoots", "-XX:+ZVerifyObjects"));
+      }
     }
     arguments.addAll(
         List.of(
