@@ -1,21 +1,15 @@
-# deep-thread-stalls-for-each-method (open)
+# A deep thread waited for C2 for each method in turn
 
-**Found by** a model.
+**Found by** a model reviewer, in [the fix for dropped code](dropped-code-overflows-a-recursion.md).
 
-**Shows as.** After a revoke, a thread that is deep in its stack but goes no deeper waits for C2 for each method of H2 in turn, and stalls for seconds.
+**Showed as.** A thread with over a quarter of its stack in use queried H2, and went no deeper. After a revoke it slept over 2,000 times, and one request took 3.2 s.
 
-Class: H (a stall)
+**Cause.** `install/Descents` had a deep thread wait for every method that had lost shared code, whether that recurred or not.
 
-Takes: plain use
+**Fix.** The hook looks at the stack. The thread waits only if the reporting method has eight frames among the newest 64 KB. An interpreted frame holds its method's address, and a compiled one has a return address into the reporting code.
 
-Promise: B4, code is thrown away while the service runs on. docs/hotspot.md names the wait, but its limit of 10 s holds for each method.
+**What was not built.** Marking only possible recursions would mark nearly all methods, since any virtual call may close a cycle. Waiting only when the thread is deeper than at its last wait would let just one method of a cycle wait at a time, because they all report at about the same level.
 
-Shows: A thread with over a quarter of its stack in use queries H2, and goes no deeper. After a revoke it sleeps over 2,000 times, and one request took 3.2 s on a busy machine. At 5a990681 it slept about 60 times, and the slowest request took 0.3 s. With no revoke, queries that the seeder never saw caused 943 sleeps against 6, in one run.
+**Cost.** A deep thread reads up to 64 KB of its stack at each report of such a method, until C2 has compiled it. A recursion with over 8 KB a level no longer waits.
 
-Cause: Since ebf98e06, `Descents.guard` marks every installed or inlined method, whether it can recur or not. A deep thread waits for C2 for one after the other.
-
-Not tried: Waiting only if the thread is deeper than at its last wait, or marking only possible recursions.
-
-**Fix.** None yet.
-
-**Test.** `faults/stack/deep-thread-stalls-for-each-method`, which is expected to fail.
+**Test.** `faults/stack/deep-thread-stalls-for-each-method`, which failed while it was open.

@@ -1,21 +1,15 @@
-# list-of-classes-keeps-a-dead-plugin (open)
+# A seeder kept a dropped plugin, and the next deploy ran out of heap
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A seeder's list of all classes brings a dropped plugin back to life, so the next deploy gets an OutOfMemoryError.
+**Showed as.** A seeder's service replaced a plugin of 80 MB in a heap of 150 MB, and got an `OutOfMemoryError` within 9 s. Plain `java` got through every deploy.
 
-Class: W
+**Cause.** Our threads keep a class loaded while they read it, and a sweep reads all classes, with those that are dead but not yet unloaded. A full collection during that time could not free the plugin. The same holds for each class that an instance pins to check a claim, and for a compile that a seeder has asked for.
 
-Takes: an unusual setting or program (a seeder's service replaces a plugin, and the heap has no room for the old one and the new one together)
+**Fix.** `vm/Holds` counts those times. It stands in for the collector's two functions that allocate in the heap and in the metaspace. If one of them fails while there was a hold, the thread waits until none is left, and tries again while new holds wait. The VM reports nothing before that, so `ExitOnOutOfMemoryError` is not set off either. In a seeder each compile counts as a hold.
 
-Promise: J7, the agent keeps no class loaded; J1, a seeder gives plain java's outputs
+**What was not built.** A list of weak references, with one class pinned at a time, would only make the window smaller. A sweep needs the hot methods' classes together, and those can be a dead plugin's too.
 
-Shows: a deploy fails with "OutOfMemoryError: Java heap space" in a heap of 150 MB, of which under 110 are live. That came within 9 s in 5 of 5 seeders, under all four collectors. Plain java, and the control, an instance that does not seed, get through every deploy. No method of the plugin is ever compiled.
+**Cost.** An allocation that fails for good during a hold takes a second round of collections, and first waits for that hold. It waits for about 10 s at most, as the holder may need one of its locks. An allocation outside a thread's buffer runs a few more instructions. None of this was timed.
 
-Cause: vm/LoadedClasses.all gives a strong array of all classes, with those that are dead but not yet unloaded, and Vm.classOf pins each until the next release. A full collection that comes meanwhile keeps the dropped plugin and all that its statics hold. Only a concurrent marking is waited for (Marking.isUnderWay). Which caller it was is a guess from the times: seeder/Sweep.compiledOrCalled, when a wait begins and when evidence ends it.
-
-Same mistake: Sweep.keepProxiesApart, CallGraph, Testator.bequeath, Session.renewedIfStale, and election/Lack.above in an --auto-seed instance that was not chosen. A limit on the metaspace should show it too.
-
-**Fix.** None yet.
-
-**Test.** `faults/seeder/list-of-classes-keeps-a-dead-plugin`, which is expected to fail.
+**Test.** `faults/seeder/list-of-classes-keeps-a-dead-plugin`, which failed while it was open.

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.election;
 import fleetwarm.hotspot.install.LocalCode;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.names.Routine;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Redefined;
@@ -32,7 +31,7 @@ final class Lack {
     Vm vm = new Vm(loaders);
     try {
       int lacking = 0;
-      for (Class<?> type : LoadedClasses.all()) {
+      for (Class<?> type : vm.loadedClasses()) {
         if (!type.isHidden() && compiled.get(VmClass.addressOf(type)) != null) {
           lacking += in(vm.classOf(type), sharing);
         }

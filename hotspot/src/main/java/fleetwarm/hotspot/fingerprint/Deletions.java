@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.fingerprint;
 
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.LoadedClasses;
 import java.io.File;
 import java.util.HashMap;
@@ -50,9 +51,18 @@ final class Deletions {
     if (ofClasses.isEmpty()) {
       return null;
     }
+    Holds.begin();
+    try {
+      return findAmong(LoadedClasses.all());
+    } finally {
+      Holds.end();
+    }
+  }
+
+  private @Nullable File findAmong(Class<?>[] loaded) {
     Map<String, Location> folders = new HashMap<>();
     Set<String> met = new HashSet<>();
-    for (Class<?> type : LoadedClasses.all()) {
+    for (Class<?> type : loaded) {
       String url = mayHaveFile(type) ? Location.urlOf(type) : null;
       if (url != null && met.add(url)) {
         Location location = Location.of(url);

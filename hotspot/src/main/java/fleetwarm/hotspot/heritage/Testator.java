@@ -13,7 +13,6 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.VmProfile;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
@@ -109,7 +108,7 @@ public final class Testator {
     if (wills == MOST_WILLS || !(hasGrown || hasBetterMap)) {
       return;
     }
-    Class<?>[] all = LoadedClasses.all();
+    Class<?>[] all = vm.loadedClasses();
     List<VmClass> classes = new ArrayList<>();
     for (Class<?> type : all) {
       if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type) && !OwnCode.has(type)) {

@@ -20,7 +20,8 @@ import fleetwarm.hotspot.vm.VmProcedure;
 /**
  * Keeps a deep recursion within its stack once its shared code is gone. Plain {@code java} may long
  * have had C2's code for it, and the frames of the interpreter and of C1 can be ten times as large.
- * So a thread that reports such a method from deep in its stack waits for this JVM's C2.
+ * So a thread that reports such a method from deep in its stack, and has many frames of it there,
+ * waits for this JVM's C2.
  */
 public final class Descents {
   // Spare bits among a method's flags, below those of a seeder's marks.
@@ -36,6 +37,14 @@ public final class Descents {
    * half of a doubled stack holds those.
    */
   private static final int DEEP_SHIFT_AFTER_HAND_OVER = 4;
+
+  /**
+   * A method recurs if it has so many frames among so many of the newest bytes. A recursion with
+   * larger levels fills a usual stack before it reports twice.
+   */
+  private static final int RECURRING_FRAMES = 8;
+
+  private static final int SEARCHED_BYTES = 64 << 10;
 
   private static final int WAIT_US = 1000;
 
@@ -112,6 +121,7 @@ public final class Descents {
     p.jumpIfZero(flagOf(p, method, WAS_SHARED), usual);
     jumpIfShallow(p, method, thread, usual);
     jumpIfC2MayNotFit(p, method, usual);
+    jumpUnlessItRecurs(p, method, p.argument(5), thread, usual);
 
     Word waits = p.variable(Word.of(MOST_WAITS));
     Label tooLong = p.label();
@@ -138,6 +148,35 @@ public final class Descents {
     p.jumpIfZero(flagOf(p, method, HANDED_OVER), shallow);
     p.jumpIf(used, Test.BELOW, p.shift(size, -DEEP_SHIFT_AFTER_HAND_OVER), shallow);
     p.mark(deep);
+  }
+
+  /**
+   * An interpreted frame holds its method's address, and a compiled one has an address in its code
+   * beside it. A stale word that looks so can only cost a wait.
+   *
+   * @param code that which reports, or 0 for the interpreter
+   */
+  private static void jumpUnlessItRecurs(
+      Procedure p, Word method, Word code, Word thread, Label target) {
+    Label search = p.label();
+    Label frame = p.label();
+    long anchor = VmTables.offset("JavaThread::_anchor");
+    Word at = p.load(thread, anchor + VmTables.offset("JavaFrameAnchor::_last_Java_sp"));
+    Word base = p.load(thread, VmTables.offset("JavaThread::_stack_base"));
+    Word end = p.lesser(base, p.add(at, SEARCHED_BYTES));
+    Word missing = p.variable(Word.of(RECURRING_FRAMES));
+    Word codeBytes = p.variable(Word.ZERO);
+    p.jumpIfZero(code, search);
+    p.set(codeBytes, p.load(code, Header.SIZE, 4));
+    p.mark(search);
+    p.jumpIf(at, Test.NOT_BELOW, end, target);
+    Word word = p.load(at, 0);
+    p.set(at, p.add(at, Long.BYTES));
+    p.jumpIf(word, Test.EQUAL, method, frame);
+    p.jumpIf(p.subtract(word, code), Test.NOT_BELOW, codeBytes, search);
+    p.mark(frame);
+    p.set(missing, p.add(missing, -1));
+    p.jumpUnlessZero(missing, search);
   }
 
   /** Code with a large frame is dropped for a thread's sake that C2's might overflow as well. */

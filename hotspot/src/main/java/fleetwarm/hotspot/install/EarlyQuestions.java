@@ -5,7 +5,6 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
@@ -50,7 +49,7 @@ public final class EarlyQuestions {
           }
         }
         if ((notes == 0 || count == MOST) && wasUnsafeAsked(vm)) {
-          for (Class<?> type : LoadedClasses.all()) {
+          for (Class<?> type : vm.loadedClasses()) {
             VmStatics.markIfReflectedOn(type);
           }
         }

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.seeder.Seeder;
+import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.protocol.Run;
 import fleetwarm.sharing.ClientTransport;
 import fleetwarm.sharing.Division;
@@ -41,6 +42,7 @@ final class Work implements Monitor.Source {
       ClientTransport transport,
       Memory memory,
       @Nullable Volunteer volunteer) {
+    Holds.haveAllocationsWait();
     this.instance = instance;
     this.transport = transport;
     this.volunteer = volunteer;

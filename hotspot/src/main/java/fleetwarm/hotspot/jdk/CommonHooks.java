@@ -104,6 +104,8 @@ public class CommonHooks {
           + " <_ZN18ImmutableOopMapSet10build_from";
   public static final String CODE_IN_USE =
       "_ZN7nmethod20post_compiled_methodEP11CompileTask" + " _ZN5ciEnv15register_method";
+  public static final String NEXT_TASK =
+      "_ZN12CompileQueue3getEP14CompilerThread" + " _ZN13CompileBroker20compiler_thread_loopEv";
   public static final String PARSED_INSTRUCTION =
       "_ZN5Parse15do_one_bytecodeEv" + " _ZN5Parse12do_one_blockEv" + " <_ZN5Parse13do_all_blocksE";
   public static final String LONG_IN_CODE =

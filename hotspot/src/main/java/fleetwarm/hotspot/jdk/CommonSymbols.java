@@ -60,6 +60,8 @@ public class CommonSymbols {
       "_ZN9CodeCache20unallocated_capacityEv";
   public static final String CODE_CACHE_UNLOADING_CYCLE = "_ZN9CodeCache16_unloading_cycleE";
   public static final String COLLECTED_HEAP_MEMORY_USAGE = "_ZN13CollectedHeap12memory_usageEv";
+  public static final String COLLECTED_HEAP_SATISFY_FAILED_METADATA_ALLOCATION =
+      "_ZN13CollectedHeap34satisfy_failed_metadata_allocationEP15ClassLoaderDatamN9Metaspace12MetadataTypeE";
   public static final String COMPILER_ORACLE_SHOULD_NOT_INLINE =
       "_ZN14CompilerOracle17should_not_inlineERK12methodHandle";
   public static final String COMPILER_THREAD_VTABLE = "_ZTV14CompilerThread";
@@ -113,8 +115,11 @@ public class CommonSymbols {
       "_ZN15G1CollectedHeap7collectEN7GCCause5CauseE";
   public static final String G1_COLLECTED_HEAP_MEMORY_USAGE =
       "_ZN15G1CollectedHeap12memory_usageEv";
+  public static final String G1_COLLECTED_HEAP_MEM_ALLOCATE =
+      "_ZN15G1CollectedHeap12mem_allocateEm*";
   public static final String G1_COLLECTED_HEAP_REGISTER_NMETHOD =
       "_ZN15G1CollectedHeap16register_nmethodEP7nmethod";
+  public static final String G1_COLLECTED_HEAP_VTABLE = "_ZTV15G1CollectedHeap";
   public static final String G1_OLD_GEN_POOL_GET_MEMORY_USAGE =
       "_ZN12G1OldGenPool16get_memory_usageEv";
   public static final String GC_CAUSE_TO_STRING = "_ZN7GCCause9to_stringENS_5CauseE";

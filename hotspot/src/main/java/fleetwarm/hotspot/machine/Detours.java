@@ -55,13 +55,22 @@ public final class Detours {
    * unchecked. The table's page stays writable, as it may hold variables too.
    */
   public static void override(String table, String function, long replacement) {
+    override(Libjvm.kind(table) + slotOf(table, function), replacement);
+  }
+
+  /** The same by the address of its slot. */
+  public static void override(long slot, long replacement) {
+    protect(slot, Long.BYTES, Native.READ | Native.WRITE);
+    Raw.UNSAFE.putLongVolatile(null, slot, replacement);
+  }
+
+  /** The offset at which a table has a virtual function, from where objects point into it. */
+  public static long slotOf(String table, String function) {
     Symbols.Symbol slots = Symbols.find(table);
     long original = Libjvm.symbol(function);
     for (long at = slots.address(); at < slots.address() + slots.size(); at += Long.BYTES) {
       if (Raw.word(at) == original) {
-        protect(at, Long.BYTES, Native.READ | Native.WRITE);
-        Raw.UNSAFE.putLongVolatile(null, at, replacement);
-        return;
+        return at - Libjvm.kind(table);
       }
     }
     throw new UnsupportedJvm("its " + table + " is not built as expected");

@@ -104,6 +104,15 @@ public final class Native {
     return function == 0 ? 0 : call(function, 0, 0, 0);
   }
 
+  /** A key for a word in each thread. The function, unless it is 0, gets that at a thread's end. */
+  public static long newThreadKey(long atEnd) {
+    long made = Raw.allocate(Long.BYTES);
+    if ((int) call(function("pthread_key_create"), made, atEnd, 0) != 0) {
+      throw new UnsupportedJvm("the process has no room for another thread-local");
+    }
+    return Raw.word(made);
+  }
+
   /** Copies machine code to where it can run, for good, and returns its address. */
   public static long place(byte[] code) {
     return Bound.place(code);

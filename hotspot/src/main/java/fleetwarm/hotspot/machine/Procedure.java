@@ -141,6 +141,14 @@ public final class Procedure {
     emit(on ? bits : ~bits, 1);
   }
 
+  /** Atomically adds to four bytes. */
+  public void increase(Word base, long offset, int amount) {
+    fetch(RAX, base);
+    emit(0x81F0, 2); // lock add
+    atRax(0, offset);
+    emit(amount, 4);
+  }
+
   public void fence() {
     emit(0x00240483F0L, 5); // lock add [rsp], 0
   }

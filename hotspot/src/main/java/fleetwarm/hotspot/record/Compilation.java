@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One compile of C2's.
  *
- * @param isWhole false if the trace overflowed, or a class has been redefined since. Then nothing
- *     below the method and its number is filled in.
+ * @param isWhole false if the trace overflowed. Then nothing below the method and its number is
+ *     filled in.
  * @param hasLookalike whether a number of the program's in it equals an address of the VM's
  * @param hasJoinedChain whether C2 has replaced a chain of a builder's calls by code of its own
  * @param address where the code was put

@@ -19,6 +19,7 @@ import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.Symbols.Symbol;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCode;
@@ -75,6 +76,7 @@ final class Hooks {
 
     requireUse(Symbols.find(Unexported.CI_ENV_COMPILE_ID), LOAD_FIELD | Unpublished.ENV_TASK << 24);
     compileInBackground();
+    detours.redirect(Hook.NEXT_TASK, Holds.aroundCompiles(Detours.callee(Hook.NEXT_TASK), open));
     new Corrections(detours, key).install();
     markClassBases();
     noteLookalikes();

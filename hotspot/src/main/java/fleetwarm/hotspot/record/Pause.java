@@ -30,9 +30,7 @@ final class Pause {
   /** Assembles the wait, for a hook in the parser. A JVM that halts ends it too. */
   void holdIn(Procedure p) {
     Label done = p.label();
-    Label count = p.here();
-    Word before = p.load(Word.of(held), 0, 4);
-    p.jumpIf(p.exchange(Word.of(held), 0, before, p.add(before, 1)), Test.UNEQUAL, before, count);
+    p.increase(Word.of(held), 0, 1);
     Label wait = p.here();
     p.jumpUnlessZero(p.load(Word.of(over), 0, 4), done);
     p.jumpUnlessZero(p.load(Word.of(Hooks.HALTING), 0, 1), done);

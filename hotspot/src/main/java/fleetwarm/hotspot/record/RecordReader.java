@@ -12,6 +12,7 @@ import fleetwarm.hotspot.record.Compilation.Parsed;
 import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Compilation.Seen;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
@@ -64,12 +65,19 @@ final class RecordReader {
     return Raw.word(Raw.word(array + ELEMENTS) + (long) Long.BYTES * index);
   }
 
-  Compilation read() {
+  /** The address of the method that was compiled. */
+  static long methodOf(long trace) {
     long task = Raw.word(Raw.word(trace + Trace.ENVIRONMENT) + Unpublished.ENV_TASK);
-    VmMethod method = vm.methodAt(Raw.word(task + VmTables.offset("CompileTask::_method")));
+    return Raw.word(task + VmTables.offset("CompileTask::_method"));
+  }
+
+  Compilation read() {
+    if (Raw.word(trace + Trace.REDEFINITIONS) != vm.redefinitions()) {
+      throw new Redefined();
+    }
+    VmMethod method = vm.methodAt(methodOf(trace));
     boolean whole =
         copyParts()
-            && Raw.word(trace + Trace.REDEFINITIONS) == vm.redefinitions()
             && Raw.word(trace + Trace.STEP_COUNT) <= Trace.MAX_STEPS
             && Raw.word(trace + Trace.REFERENCE_COUNT) <= Trace.MAX_REFERENCES;
     if (whole) {

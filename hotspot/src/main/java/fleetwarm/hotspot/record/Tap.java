@@ -5,7 +5,10 @@ import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmMethod;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public final class Tap implements AutoCloseable {
   private static final int READABLE = 1;
   private static final int FUTEX_WAKE = 129;
 
+  /** A compile, by the {@link VmMethod#id} of its method and HotSpot's number. */
+  public record Taken(long method, int compileId) {}
+
   /** The last compile that may have started before the hooks were in. */
   public final int lastUntraced;
 
@@ -29,6 +35,7 @@ public final class Tap implements AutoCloseable {
   private final long nothing = Raw.allocate(Long.BYTES);
   private final int readEnd;
   private final int writeEnd;
+  private @Nullable Taken taken;
 
   /** Puts the hooks in and sets C2's flags, for the life of the process. */
   public Tap() {
@@ -66,7 +73,8 @@ public final class Tap implements AutoCloseable {
   }
 
   /**
-   * Copies the next record that is on offer. Its classes are pinned in the given view.
+   * Copies the next record that is on offer. Its classes are pinned in the given view. It can throw
+   * {@link Redefined}, and only {@link #lastTaken} is then left of the record.
    *
    * @return null if there is none
    */
@@ -78,11 +86,17 @@ public final class Tap implements AutoCloseable {
       return null;
     }
     try {
+      taken =
+          new Taken(VmMethod.idOf(RecordReader.methodOf(trace)), Raw.i4(trace + Trace.COMPILE_ID));
       return new RecordReader(trace, vm).read();
     } finally {
       Raw.UNSAFE.putIntVolatile(null, trace + Trace.STATE, Trace.IDLE);
       Native.syscall(Hooks.FUTEX, trace, FUTEX_WAKE, 1, 0, 0, 0);
     }
+  }
+
+  public Taken lastTaken() {
+    return Objects.requireNonNull(taken);
   }
 
   public boolean isOpen() {

@@ -6,7 +6,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.UnsupportedJvm;
 
 /**
  * Gives each of C2's threads the memory for a {@link Trace}. The VM starts and ends them as the
@@ -70,10 +69,6 @@ final class Traces {
     p.call(UNLOCK, lock);
     p.mark(done);
     p.give(Word.ZERO);
-    long made = Raw.allocate(Long.BYTES);
-    if ((int) Native.call(Native.function("pthread_key_create"), made, p.finish(), 0) != 0) {
-      throw new UnsupportedJvm("the process has no room for another thread-local");
-    }
-    return Raw.word(made);
+    return Native.newThreadKey(p.finish());
   }
 }

@@ -98,11 +98,12 @@ final class Ascent {
       if (waitsForCallee(step, vm) || isQueued(step, vm)) {
         passed++;
       } else {
-        steps.remove(i).isAsked = true;
         VmMethod method = vm.methodWith(step.id);
         if (method != null) {
           Sweep.compileIfLacking(method);
         }
+        // Only now, as a redefinition may end the above.
+        steps.remove(i).isAsked = true;
       }
     }
   }

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.record.VmRecord;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
@@ -23,7 +22,7 @@ final class CallGraph {
 
   CallGraph(Vm vm) {
     this.vm = vm;
-    for (Class<?> type : LoadedClasses.all()) {
+    for (Class<?> type : vm.loadedClasses()) {
       if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type)) {
         loaded.put(VmClass.addressOf(type), type);
       }

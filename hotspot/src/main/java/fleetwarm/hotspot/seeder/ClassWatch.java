@@ -4,6 +4,7 @@ import fleetwarm.hotspot.fingerprint.Location;
 import fleetwarm.hotspot.fingerprint.Strays;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Definitions.Definition;
+import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.LoadedClasses;
 import java.util.HashSet;
 import java.util.Set;
@@ -50,8 +51,17 @@ final class ClassWatch {
   }
 
   private void lookAtLoaded() {
+    Holds.begin();
+    try {
+      lookAt(LoadedClasses.all());
+    } finally {
+      Holds.end();
+    }
+  }
+
+  private void lookAt(Class<?>[] loaded) {
     Set<String> judged = new HashSet<>();
-    for (Class<?> type : LoadedClasses.all()) {
+    for (Class<?> type : loaded) {
       String url = type.isArray() || type.isHidden() ? null : Location.urlOf(type);
       // The order is lost here, so a class without a file cannot be told from a generated one.
       if (url != null && !judged.contains(url) && !Location.of(url).lacks(type.getName())) {

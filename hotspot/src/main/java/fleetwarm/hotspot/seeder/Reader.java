@@ -269,10 +269,17 @@ final class Reader implements Runnable {
   }
 
   private void take(Tap tap, Session session, Schedule schedule) {
-    Compilation compilation = tap.take(session.vm);
-    if (compilation == null || OwnCode.has(compilation.method().holder.mirror())) {
-      return;
+    try {
+      Compilation compilation = tap.take(session.vm);
+      if (compilation != null && !OwnCode.has(compilation.method().holder.mirror())) {
+        capture(compilation, session, schedule);
+      }
+    } catch (Redefined e) {
+      schedule.makeUpFor(tap.lastTaken());
     }
+  }
+
+  private void capture(Compilation compilation, Session session, Schedule schedule) {
     VmMethod method = compilation.method();
     compiles.incrementAndGet();
     ClassLoader loader = method.holder.mirror().getClassLoader();
@@ -299,8 +306,6 @@ final class Reader implements Runnable {
         schedule.leaveToC1(compilation);
       }
       refusals.add(method.toString(), refusal, triesAgain);
-    } catch (Redefined e) {
-      schedule.compileAgain(compilation);
     }
   }
 }

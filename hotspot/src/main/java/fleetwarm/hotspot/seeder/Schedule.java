@@ -141,6 +141,15 @@ final class Schedule {
     return mayTry;
   }
 
+  /**
+   * For a record that a redefinition has spoilt. That is no fault of the method's, and costs no
+   * try.
+   */
+  void makeUpFor(Tap.Taken lost) {
+    busyNs = System.nanoTime();
+    replacements.addLater(lost.method(), lost.compileId());
+  }
+
   /** For code whose frame is too large for this JVM's stacks, however C2 was steered. */
   void leaveToC1(Compilation compilation) {
     replacements.leaveToC1(compilation.method());

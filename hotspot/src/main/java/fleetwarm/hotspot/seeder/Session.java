@@ -8,7 +8,6 @@ import fleetwarm.hotspot.record.LoadedClassFiles;
 import fleetwarm.hotspot.secrets.ClassFiles;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.Jdk;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
@@ -57,10 +56,14 @@ final class Session implements ClassFiles {
       return new Session(setup, vm.loaders, places);
     }
     Session next = new Session(this);
-    for (Class<?> type : LoadedClasses.all()) {
-      if (VmClass.hasBeenRedefined(type)) {
-        publicity.provenance().forget(type);
+    try {
+      for (Class<?> type : next.vm.loadedClasses()) {
+        if (VmClass.hasBeenRedefined(type)) {
+          publicity.provenance().forget(type);
+        }
       }
+    } finally {
+      next.vm.release();
     }
     return next;
   }

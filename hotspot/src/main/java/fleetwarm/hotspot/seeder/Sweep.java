@@ -11,7 +11,6 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Exclusions;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
@@ -70,7 +69,7 @@ final class Sweep {
 
   /** A proxy's methods cannot travel, so a caller that inlined one would be compiled in vain. */
   static void keepProxiesApart(Vm vm) {
-    for (Class<?> type : LoadedClasses.all()) {
+    for (Class<?> type : vm.loadedClasses()) {
       if (VmClass.isProxy(type) && VmClass.isLinked(type)) {
         VmClass proxy = vm.classOf(type);
         for (int i = 0; i < proxy.methodCount(); i++) {
@@ -173,24 +172,33 @@ final class Sweep {
       countCalls(vm);
     }
     for (int taken = 0; taken < batch && !lukewarm.isEmpty(); ) {
-      VmMethod method =
-          vm.methodWith(lukewarm.remove(lukewarm.size() - 1 - division.next(lukewarm.size())));
-      if (method == null || (!hurries && heir.isTooEarlyFor(method))) {
-        continue;
-      }
-      boolean isDisused = disuse.has(method.address, heatOf(method));
-      // Another cohort's heir may have had no use for it.
-      boolean anyCodeWillDo = isDisused || !heir.hasHeritage();
-      if (division.isWanted(Routine.of(method).toString(), anyCodeWillDo)) {
+      int next = lukewarm.size() - 1 - division.next(lukewarm.size());
+      VmMethod method = vm.methodWith(lukewarm.get(next));
+      if (method != null
+          && (hurries || !heir.isTooEarlyFor(method))
+          && takeOn(method, division, heir)) {
         taken++;
-        if (lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
-          if (isDisused) {
-            heir.expectDisused(method);
-          }
-          ask(method);
-        }
       }
+      // Only now, as a redefinition may end the above.
+      lukewarm.remove(next);
     }
+  }
+
+  /** Tells whether the method is this seeder's to compile. */
+  private boolean takeOn(VmMethod method, Division division, Heir heir) {
+    boolean isDisused = disuse.has(method.address, heatOf(method));
+    // Another cohort's heir may have had no use for it.
+    boolean anyCodeWillDo = isDisused || !heir.hasHeritage();
+    if (!division.isWanted(Routine.of(method).toString(), anyCodeWillDo)) {
+      return false;
+    }
+    if (lacksCode(method) && !method.hasFlags(Unpublished.METHOD_QUEUED)) {
+      if (isDisused) {
+        heir.expectDisused(method);
+      }
+      ask(method);
+    }
+    return true;
   }
 
   private void countCalls(Vm vm) {
@@ -230,12 +238,12 @@ final class Sweep {
     if (times == MOST_REQUESTS) {
       return false;
     }
-    asked.put(method.address, times + 1);
-    if (!mayCompile(method)) {
-      return false;
+    boolean asks = mayCompile(method);
+    if (asks) {
+      Steering.compile(method);
     }
-    Steering.compile(method);
-    return true;
+    asked.put(method.address, times + 1);
+    return asks;
   }
 
   List<VmMethod> compiled(Vm vm) {
@@ -244,7 +252,7 @@ final class Sweep {
 
   private List<VmMethod> compiledOrCalled(Vm vm, long calls) {
     List<VmMethod> methods = new ArrayList<>();
-    for (Class<?> type : LoadedClasses.all()) {
+    for (Class<?> type : vm.loadedClasses()) {
       if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type) && !OwnCode.has(type)) {
         VmClass linked = vm.classOf(type);
         for (int i = 0; i < linked.methodCount(); i++) {

@@ -16,6 +16,7 @@ public final class LoadedClasses {
 
   private LoadedClasses() {}
 
+  /** Call it, and keep what it gives, only during one of the {@link Holds}. */
   public static Class<?>[] all() {
     Class<?>[] all = (Class<?>[]) Native.fetch(LIST, Class.class, null, 0, 0);
     if (all == null) {

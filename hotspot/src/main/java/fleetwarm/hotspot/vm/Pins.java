@@ -23,9 +23,19 @@ final class Pins {
   private final List<Class<?>> classes = new ArrayList<>();
   private long handles;
   private int capacity;
+  private boolean holds;
+
+  /** Begins one of the {@link Holds}, which lasts until the release. */
+  void hold() {
+    if (!holds) {
+      Holds.begin();
+      holds = true;
+    }
+  }
 
   /** Returns the class's table of methods, or 0 if the count of redefinitions is another by now. */
   long add(Class<?> type, long redefinitions) {
+    hold();
     if (classes.size() == capacity) {
       capacity = 2 * capacity + 256;
       handles = Raw.UNSAFE.reallocateMemory(handles, (long) HANDLE * capacity);
@@ -43,6 +53,10 @@ final class Pins {
       Raw.UNSAFE.freeMemory(handles);
       handles = 0;
       capacity = 0;
+    }
+    if (holds) {
+      holds = false;
+      Holds.end();
     }
   }
 

@@ -16,7 +16,7 @@ public final class Vm {
       Libjvm.symbol(Unexported.JVMTI_EXPORT_REDEFINITION_COUNT);
 
   public final Loaders loaders;
-  private final long redefinitions = Raw.UNSAFE.getLongVolatile(null, REDEFINITIONS);
+  private final long redefinitions = redefinitionsSoFar();
   private final LongMap<VmClass> classes = new LongMap<>();
   private final Pins pins = new Pins();
 
@@ -49,6 +49,12 @@ public final class Vm {
     return read;
   }
 
+  /** With those that are dead but not yet unloaded. Keep none of them past the next release. */
+  public Class<?>[] loadedClasses() {
+    pins.hold();
+    return LoadedClasses.all();
+  }
+
   /** The method at an address, which something else keeps from being freed during this call. */
   public VmMethod methodAt(long address) {
     return classOf(VmMethod.holderOf(address)).methodAt(address);
@@ -74,12 +80,16 @@ public final class Vm {
     pins.release();
   }
 
+  public static long redefinitionsSoFar() {
+    return Raw.UNSAFE.getLongVolatile(null, REDEFINITIONS);
+  }
+
   public long redefinitions() {
     return redefinitions;
   }
 
   public boolean isStale() {
-    return Raw.UNSAFE.getLongVolatile(null, REDEFINITIONS) != redefinitions;
+    return redefinitionsSoFar() != redefinitions;
   }
 
   /** How many classes it remembers, loaded or not. */

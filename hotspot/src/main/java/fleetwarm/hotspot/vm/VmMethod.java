@@ -140,6 +140,11 @@ public final class VmMethod {
 
   /** A word that leads to the method's newest version, and to 0 once its class is unloaded. */
   public long id() {
+    return idOf(address);
+  }
+
+  /** That of the method at an address, which something else keeps from being freed meanwhile. */
+  public static long idOf(long address) {
     return Native.run(JMETHOD_ID, null, null, address, 0);
   }
 
