@@ -103,6 +103,7 @@ public final class CacheClient implements AutoCloseable {
   private volatile @Nullable Session session;
   private volatile boolean saveFailed;
   private volatile boolean watchesEpoch;
+  private volatile boolean savesOnlyToExit;
   private volatile boolean lacksThreads;
   private @Nullable Runnable unstartedFollower;
   private long threadRetryNs;
@@ -331,6 +332,14 @@ public final class CacheClient implements AutoCloseable {
     return desk.audit.startOverIfRetired();
   }
 
+  /**
+   * For a seeder on whose {@link #save} nothing rests but the time of its exit. Once all was saved,
+   * that no longer waits for an absent cache to rule out a retire.
+   */
+  public void saveOnlyToExit() {
+    savesOnlyToExit = true;
+  }
+
   /** Has {@code status} count this instance as warm. Until it says, its seeded share decides. */
   public void reportWarm() {
     desk.warmth.tell(Census.WARM);
@@ -408,8 +417,8 @@ public final class CacheClient implements AutoCloseable {
 
   private String unconfirmed() {
     String lacking = lacking(true);
-    // One that watches the epoch has asked for as long as the cache could answer.
-    if (!lacking.isEmpty() || (watchesEpoch && desk.meters.away) || desk.audit.hasPassed()) {
+    boolean isExcused = savesOnlyToExit && watchesEpoch && desk.meters.away;
+    if (!lacking.isEmpty() || isExcused || desk.audit.hasPassed()) {
       return lacking;
     }
     desk.outbox.wake();

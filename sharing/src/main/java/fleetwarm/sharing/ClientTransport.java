@@ -28,6 +28,7 @@ public final class ClientTransport implements Transport {
   private volatile boolean wasPurged;
   private volatile long earlierPurges = -1;
   private volatile boolean isHushed;
+  private volatile boolean savesOnlyToExit;
   private volatile boolean expectsEntries = true;
   private volatile @Nullable Division division;
   private @Nullable CacheClient client;
@@ -41,6 +42,9 @@ public final class ClientTransport implements Transport {
   @Override
   public synchronized void start(Inbox inbox) {
     client = CacheClient.start(config, new Arrivals(inbox));
+    if (savesOnlyToExit) {
+      client.saveOnlyToExit();
+    }
   }
 
   /** The client's thread can get here before {@link #start} has returned. */
@@ -127,6 +131,11 @@ public final class ClientTransport implements Transport {
   /** For a seeder, which is expected to find its build empty. */
   public void expectNoEntries() {
     expectsEntries = false;
+  }
+
+  /** See {@link CacheClient#saveOnlyToExit}. Call it before {@link #start}. */
+  public void saveOnlyToExit() {
+    savesOnlyToExit = true;
   }
 
   /** For one that closes while its process goes on: what it has left undone is no news. */

@@ -229,6 +229,7 @@ public final class KeyedCache<V> implements AutoCloseable {
       if (isFromCache) {
         bytes = null;
         value = loaded;
+        sharing.reportSeeded(1); // It runs shared code, and shares what it compiles.
       }
       return isFromCache;
     }

@@ -44,6 +44,7 @@ final class Monitor {
   /** Makes the way to the cache. The client's thread will read the key and the service's code. */
   ClientTransport connect(Options options, Fingerprint build, PrintStream log) {
     ClientTransport made = new ClientTransport(options.configFor(build), log);
+    made.saveOnlyToExit();
     seeding = options.seed;
     if (seeding) {
       made.expectNoEntries();
