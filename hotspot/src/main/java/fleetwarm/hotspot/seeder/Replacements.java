@@ -99,6 +99,9 @@ final class Replacements {
   private void add(VmMethod method, int compileId, int level) {
     waiting.add(new Request(method.id(), compileId, level));
     ask(method, waiting.getLast());
+    if (isSettled(method, waiting.getLast())) {
+      waiting.removeLast();
+    }
   }
 
   private static void ask(VmMethod method, Request request) {
