@@ -359,9 +359,14 @@ public final class CacheClient implements AutoCloseable {
     desk.warmth.setRevoked(true);
   }
 
-  /** How often the build has been purged, as far as the receiver was told; -1 before any answer. */
-  public long purges() {
+  /** How often the build has been purged, as far as the receiver was told. */
+  public PurgeCount purges() {
     return desk.inbox.purges();
+  }
+
+  /** The same, as far as it is known for what is published now. */
+  public PurgeCount purgesBeforePublishes() {
+    return desk.purges.known();
   }
 
   public Counters counters() {

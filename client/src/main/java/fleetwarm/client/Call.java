@@ -206,6 +206,11 @@ final class Call implements Runnable {
     return sender;
   }
 
+  /** A count of purges from its answer. */
+  PurgeCount counted(long purges) {
+    return new PurgeCount(Objects.requireNonNull(sender).cluster(), purges);
+  }
+
   /** Takes a later frame, or one from a relay. The segment is valid until the next is read. */
   Segment openSegment(byte[] nonce, Frames from) {
     int length = from.length();

@@ -3,6 +3,7 @@ package fleetwarm.client;
 import static java.util.Objects.requireNonNull;
 
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
@@ -45,6 +46,8 @@ final class Courier {
   private final Diagnosis diagnosis;
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
+  private PurgeCount told = PurgeCount.UNKNOWN;
+  private long purgedByNs;
   private long lackingInARow;
   private String whyCutOff = "";
 
@@ -61,6 +64,18 @@ final class Courier {
     return epoch;
   }
 
+  /** The purges that nodes have told of since the last call. */
+  PurgeCount takePurges() {
+    PurgeCount taken = told;
+    told = PurgeCount.UNKNOWN;
+    return taken;
+  }
+
+  /** After a {@link #report} that a majority answered, the latest time of the last purge. */
+  long purgedByNs() {
+    return purgedByNs;
+  }
+
   /** Why the last attempt did not reach a majority, or the empty string if it may have. */
   String whyCutOff() {
     return whyCutOff;
@@ -69,7 +84,7 @@ final class Courier {
   Outcome deliver(Parcel parcel) throws InterruptedException {
     PublishAttempt.State state = attempt(parcel);
     if (state == PublishAttempt.State.OTHER_EPOCH) {
-      if (!parcel.mayGoTo(epoch)) {
+      if (!parcel.mayFollow(told)) {
         return Outcome.FAILED;
       }
       state = attempt(parcel);
@@ -116,6 +131,8 @@ final class Courier {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Acknowledged ack) {
         diagnosis.heard(event.call().link, ack);
+        hear(event.call(), ack.epoch());
+        date(ack, highest);
         highest = Math.max(highest, ack.epoch());
         if (completesAMajority(ack.member(), heard)) {
           epoch = highest;
@@ -127,6 +144,19 @@ final class Courier {
     lookForOthers();
     tellOfMinority();
     return false;
+  }
+
+  private void hear(Call call, long itsEpoch) {
+    told = told.after(call.counted(Epochs.purgesBefore(itsEpoch)), /* isCurrent= */ false);
+  }
+
+  /** A node that has copied a purge from its peers dates it too late, so the earliest counts. */
+  private void date(Answer.Acknowledged ack, long highestEpoch) {
+    long more = Epochs.purgesBefore(ack.epoch()) - Epochs.purgesBefore(highestEpoch);
+    long byNs = Clock.after(-ack.purgeAgeMs());
+    if (more > 0 || (more == 0 && byNs - purgedByNs < 0)) {
+      purgedByNs = byNs;
+    }
   }
 
   /** The statuses of a majority, which between them show all that is saved; or else none. */
@@ -227,6 +257,9 @@ final class Courier {
 
   private PublishAttempt.State attemptOnce(Parcel parcel) throws InterruptedException {
     diagnosis.begin();
+    if (!parcel.mayFollow(told) || !parcel.mayGoTo(epoch)) {
+      epoch = 0; // A node that is past a purge then stores nothing, and tells its epoch.
+    }
     PublishAttempt attempt = new PublishAttempt(parcel.entries, parcel.chunks, links.size(), epoch);
     boolean bringsParts = lackingInARow >= LACKING_IN_A_ROW && lackingInARow % ASKS_ONE_IN != 0;
     Request first =
@@ -254,6 +287,9 @@ final class Courier {
         continue;
       }
       diagnosis.heard(call.link, call.answer());
+      if (call.answer() instanceof Answer.Published published) {
+        hear(call, published.receipt().epoch());
+      }
       if (call.answer() instanceof Answer.Refused refused
           && refused.reason() == Answer.Reason.NOT_READY) {
         // It may have been replaced, and its name lead elsewhere by now.

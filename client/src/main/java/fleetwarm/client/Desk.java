@@ -52,9 +52,10 @@ final class Desk {
   }
 
   /** Takes what an answer to a poll says of revocations and purges. */
-  void hear(Answer.Segments head) {
-    purges.learn(head.purges());
-    inbox.hear(head, warmth);
+  void hear(Answer.Segments head, Call call) {
+    PurgeCount told = call.counted(head.purges());
+    purges.learn(told, head.isCurrent());
+    inbox.hear(head, told, warmth);
   }
 
   /** An eighth of the heap. */

@@ -7,6 +7,8 @@ import fleetwarm.protocol.SealException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets answers of one frame from any node, and stays with a node while it serves well. It belongs
@@ -17,6 +19,7 @@ final class Fetcher {
   private List<Link> paced;
   private Pace pace;
   private int node;
+  private @Nullable Call answered;
 
   Fetcher(Links links, int first) {
     this.links = links;
@@ -57,6 +60,7 @@ final class Fetcher {
       try {
         T answer = new Download(call, pace, deadlineNs).answer(wanted);
         pace.end();
+        answered = call;
         return answer;
       } catch (Download.Outpaced slow) {
         node = slow.fasterNode;
@@ -71,6 +75,11 @@ final class Fetcher {
         call.abort(); // Closes the connection, unless the whole answer was read.
       }
     }
+  }
+
+  /** The call that brought the last answer. */
+  Call answered() {
+    return Objects.requireNonNull(answered);
   }
 
   /** Has the next fetch begin at another node. */

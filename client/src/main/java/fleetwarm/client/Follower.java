@@ -324,8 +324,8 @@ final class Follower implements Runnable {
       throws IOException {
     Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
-    desk.hear(answer);
-    if (answer.isPartial() && answer.purges() < inbox.purges()) {
+    desk.hear(answer, call);
+    if (answer.isPartial() && answer.purges() < inbox.purges().count()) {
       throw new IOException("the node has missed a purge");
     }
     download.watchWith(watch);

@@ -36,11 +36,11 @@ final class Inbox {
   /** Grows with each word of a revocation or a lift. What was asked for before is out of date. */
   private final AtomicInteger era = new AtomicInteger();
 
-  private volatile long purges;
+  private volatile PurgeCount purges;
 
   Inbox(Receiver receiver, long publisher, Meters meters, Announcer announcer) {
     this.receiver = receiver;
-    purges = receiver instanceof Keeper keeper ? keeper.knownPurges() : Purges.UNKNOWN;
+    purges = receiver instanceof Keeper keeper ? keeper.knownPurges() : PurgeCount.UNKNOWN;
     this.publisher = publisher;
     this.meters = meters;
     this.announcer = announcer;
@@ -55,7 +55,7 @@ final class Inbox {
   }
 
   /** As the receiver has been told of them. */
-  long purges() {
+  PurgeCount purges() {
     return purges;
   }
 
@@ -123,11 +123,11 @@ final class Inbox {
   }
 
   /** Takes the head of an answer. A purge stands for the revocation that it has ended. */
-  synchronized void hear(Answer.Segments head, Warmth warmth) {
+  synchronized void hear(Answer.Segments head, PurgeCount told, Warmth warmth) {
     if (closed) {
       return;
     }
-    boolean isPurged = purges != Purges.UNKNOWN && head.purges() > purges;
+    boolean isPurged = purges.isKnown() && told.exceeds(purges);
     if (head.isRevoked() || isPurged) {
       era.incrementAndGet();
       if (!revoked) {
@@ -141,7 +141,7 @@ final class Inbox {
       }
       revoked(true);
     }
-    purges = Math.max(purges, head.purges());
+    purges = purges.after(told, head.isCurrent());
   }
 
   /** Returns false if a revocation has been heard of since the answer was asked for. */

@@ -14,8 +14,8 @@ public interface Keeper extends Receiver {
   long budgetBytes();
 
   /** For one that keeps code from an earlier client: that one's {@link CacheClient#purges}. */
-  default long knownPurges() {
-    return Purges.UNKNOWN;
+  default PurgeCount knownPurges() {
+    return PurgeCount.UNKNOWN;
   }
 
   /** The revocation that it has been told of, or is told of next, was ended by a purge. */

@@ -23,6 +23,7 @@ final class Outbox {
   private final Schedule queue = new Schedule();
   private IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
   private long added;
+  private long firstAddedNs;
   private long bytes;
   private long lastDueNs = System.nanoTime();
   private long overflowed;
@@ -64,6 +65,7 @@ final class Outbox {
       overflow(publication);
       return;
     }
+    firstAddedNs = added == 0 ? System.nanoTime() : firstAddedNs;
     publication.number = ++added;
     publication.charged = publication.chunks();
     publication.chargedUnencoded = publication.unencodedBytes();
@@ -111,6 +113,10 @@ final class Outbox {
 
   synchronized boolean wasUsed() {
     return added > 0;
+  }
+
+  synchronized boolean wasUsedBefore(long ns) {
+    return added > 0 && firstAddedNs - ns < 0;
   }
 
   boolean isShut() {

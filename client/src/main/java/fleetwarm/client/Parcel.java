@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Entries to save in one attempt, with all their chunks. It belongs to one thread at a time. */
 final class Parcel {
@@ -24,8 +25,8 @@ final class Parcel {
   /** What an attempt may take beyond the usual. */
   long extraMs;
 
-  /** It is sent to no epoch that has more purges before it. */
-  long purges = Purges.UNKNOWN;
+  /** The purges that its code is younger than; null if it may follow any. */
+  @Nullable PurgeCount purges;
 
   private long bytes;
 
@@ -37,8 +38,12 @@ final class Parcel {
     return parcel;
   }
 
+  boolean mayFollow(PurgeCount told) {
+    return purges == null || !told.exceeds(purges);
+  }
+
   boolean mayGoTo(long epoch) {
-    return purges == Purges.UNKNOWN || Epochs.purgesBefore(epoch) <= purges;
+    return purges == null || Epochs.purgesBefore(epoch) <= Math.max(purges.count(), 0);
   }
 
   /** Returns whether there was room, which there always is for the first. */

@@ -184,6 +184,10 @@ final class Publisher extends Thread {
 
   /** Returns false if the cache did not take it. */
   private boolean sendBatch() throws InterruptedException {
+    if (!datePurge()) {
+      pause(1);
+      return false;
+    }
     Parcel parcel = newParcel();
     List<Publication> batch = pack(parcel);
     if (batch.isEmpty()) {
@@ -203,6 +207,9 @@ final class Publisher extends Thread {
       batchLimit = Math.min(2 * batchLimit, MAX_BATCH);
       Receipts.note(config.fingerprint(), batch);
       return true;
+    }
+    if (!parcel.mayFollow(learnPurges())) {
+      return sendBatch(); // With what the purge has left.
     }
     if (outcome == Courier.Outcome.FULL) {
       outbox.countRefusal(batch);
@@ -295,15 +302,32 @@ final class Publisher extends Thread {
   }
 
   private Parcel newParcel() {
-    // It has the epoch 0 also before any node has answered.
-    if (courier.epoch() > 0) {
-      purges.learn(Epochs.purgesBefore(courier.epoch()));
-    }
+    learnPurges();
     return purges.newParcel();
   }
 
+  /** Returns what the courier had to tell. */
+  private PurgeCount learnPurges() {
+    PurgeCount told = courier.takePurges();
+    if (told.isKnown()) {
+      purges.learn(told, /* isCurrent= */ false);
+    }
+    return told;
+  }
+
+  /** Returns false while it is not known whether the outbox has code from before a purge. */
+  private boolean datePurge() throws InterruptedException {
+    learnPurges();
+    if (purges.lacksDate()
+        && courier.report(List.of())
+        && Epochs.purgesBefore(courier.epoch()) >= purges.known().count()) {
+      purges.learnDate(courier.purgedByNs());
+    }
+    return !purges.lacksDate();
+  }
+
   private void learnEpoch() {
-    purges.learn(Epochs.purgesBefore(courier.epoch()));
+    learnPurges();
     audit.learnEpoch(courier.epoch());
   }
 

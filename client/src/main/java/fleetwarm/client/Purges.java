@@ -2,11 +2,10 @@ package fleetwarm.client;
 
 /** Keeps what a client had to send before a purge from following it. Any thread may call it. */
 final class Purges {
-  static final long UNKNOWN = -1;
-
   private final Outbox outbox;
-  private long count = UNKNOWN;
+  private PurgeCount known = PurgeCount.UNKNOWN;
   private boolean isOfASeeder;
+  private boolean lacksDate;
 
   Purges(Outbox outbox) {
     this.outbox = outbox;
@@ -17,18 +16,42 @@ final class Purges {
     isOfASeeder = true;
   }
 
-  /** Takes a node's count. */
-  synchronized void learn(long told) {
-    if (count != UNKNOWN && told > count) {
-      outbox.refuseAll("the build was purged", isOfASeeder);
+  /** Takes a node's count; see {@link PurgeCount#after}. */
+  synchronized void learn(PurgeCount told, boolean isCurrent) {
+    if (told.exceeds(known)) {
+      if (known.isKnown()) {
+        refuseAll();
+      }
+      lacksDate = !known.isKnown() && outbox.wasUsed();
     }
-    count = Math.max(count, told);
+    known = known.after(told, isCurrent);
+  }
+
+  synchronized PurgeCount known() {
+    return known;
+  }
+
+  /** Whether code was queued before the first answer, and so perhaps before a purge. */
+  synchronized boolean lacksDate() {
+    return lacksDate;
+  }
+
+  /** Takes the time by which the last purge had happened. */
+  synchronized void learnDate(long purgedByNs) {
+    if (lacksDate && outbox.wasUsedBefore(purgedByNs)) {
+      refuseAll();
+    }
+    lacksDate = false;
+  }
+
+  private void refuseAll() {
+    outbox.refuseAll("the build was purged", isOfASeeder);
   }
 
   /** An empty parcel, for what is queued now. */
   synchronized Parcel newParcel() {
     Parcel parcel = new Parcel();
-    parcel.purges = count;
+    parcel.purges = lacksDate ? PurgeCount.UNKNOWN : known;
     return parcel;
   }
 }

@@ -63,7 +63,7 @@ final class RevocationWatch implements Runnable {
         Answer.Segments head =
             fetcher.fetch(request, Answer.Segments.class, Clock.after(ANSWER_MS));
         if (!closed) {
-          desk.hear(head);
+          desk.hear(head, fetcher.answered());
         }
       } catch (Throwable anyFailure) {
         // The follower tells of a cache or a heap that is in trouble.

@@ -111,7 +111,7 @@ final class SideFeed implements Runnable {
     long answerNs = System.nanoTime() - startNs;
     node = call.link.index;
     try {
-      read(Download.ofAnyLength(call, pace));
+      read(call);
       call.release();
       pace.end();
       if (hasPolled) {
@@ -129,9 +129,10 @@ final class SideFeed implements Runnable {
     }
   }
 
-  private void read(Download download) throws IOException {
+  private void read(Call call) throws IOException {
+    Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
-    desk.hear(answer);
+    desk.hear(answer, call);
     for (byte[] nonce : answer.nonces()) {
       Segment segment = download.segment(nonce);
       meters.feedBytes.addAndGet(segment.bytes());

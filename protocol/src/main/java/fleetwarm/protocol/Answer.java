@@ -41,7 +41,7 @@ public sealed interface Answer
           case Published.KIND -> Published.read(in);
           case Segments.KIND -> Segments.read(in);
           case Found.KIND -> Found.read(in);
-          case Acknowledged.KIND -> new Acknowledged(Member.read(in), in.unsigned());
+          case Acknowledged.KIND -> Acknowledged.read(in);
           case Retiring.KIND ->
               new Retiring(Receipt.read(in), in.unsigned(), NodeStatus.Build.read(in));
           case NodeStatus.KIND -> NodeStatus.read(in);
@@ -143,6 +143,11 @@ public sealed interface Answer
     /** What a follower at this cursor gets in place of any code. */
     public static Segments revoked(Cursor cursor) {
       return new Segments(cursor.position(), 1, 1, List.of(), false, true, 0);
+    }
+
+    /** False if its node may be behind the others. */
+    public boolean isCurrent() {
+      return !isPartial && !isRevoked;
     }
 
     public Segments after(long otherPurges) {
@@ -327,14 +332,30 @@ public sealed interface Answer
     }
   }
 
-  /** The report is taken, and the build is in this {@code epoch}. */
-  record Acknowledged(Member member, long epoch) implements Answer {
+  /**
+   * The report is taken, and the build is in this {@code epoch}.
+   *
+   * @param purgeAgeMs how long ago this node last purged the build; 0 if it never has
+   */
+  record Acknowledged(Member member, long epoch, long purgeAgeMs) implements Answer {
     static final int KIND = 5;
+
+    public Acknowledged(Member member, long epoch) {
+      this(member, epoch, 0);
+    }
+
+    static Acknowledged read(ByteReader in) {
+      return new Acknowledged(
+          Member.read(in), in.unsigned(), in.remaining() > 0 ? in.natural() : 0);
+    }
 
     @Override
     public void write(ByteWriter out) {
       member.write(out.u8(KIND));
       out.unsigned(epoch);
+      if (purgeAgeMs > 0) {
+        out.unsigned(purgeAgeMs);
+      }
     }
   }
 }

@@ -104,6 +104,16 @@ public final class Incoming {
     return ByteBuffer.wrap(Sealer.nonce(body)).getLong();
   }
 
+  /** False for clients of 5a990681 and earlier, which take a purge for a retire. */
+  public boolean knowsPurges() {
+    return Sealer.revision(body) >= FIRST_REVISION_WITH_PURGES;
+  }
+
+  /** Whether the client has made no request before this one, to any node. */
+  public boolean isFirst() {
+    return Sealer.number(body) == 1;
+  }
+
   /** Whether the client would take a status that is cut for a whole one. */
   public boolean needsWholeStatus() {
     return Sealer.revision(body) < FIRST_REVISION_WITH_PAGES;
@@ -137,13 +147,14 @@ public final class Incoming {
 
   /** The answer without what the client's release could not read. */
   private Answer readable(Answer answer) {
-    if (isOfFirstRevision()) {
+    if (knowsPurges()) {
+      return answer;
+    } else if (answer instanceof Answer.Acknowledged ack) {
+      return new Answer.Acknowledged(ack.member(), ack.epoch());
+    } else if (isOfFirstRevision()) {
       return answer.forFirstRevision();
     }
-    return answer instanceof Answer.Segments head
-            && Sealer.revision(body) < FIRST_REVISION_WITH_PURGES
-        ? head.after(0)
-        : answer;
+    return answer instanceof Answer.Segments head ? head.after(0) : answer;
   }
 
   /** The body of the response. */

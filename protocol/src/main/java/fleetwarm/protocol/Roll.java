@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Each instance of one build that is connected to a node, or has only just hung up. Unlike the
- * counts of a {@link Census}, the rolls of several nodes may have the same instance.
+ * Each instance of one build that is connected to a node, or has lately been. Unlike the counts of
+ * a {@link Census}, the rolls of several nodes may have the same instance.
  *
  * @param isRevoked whether this node keeps the build's code from its followers
  * @param isWhole false if an instance that is in touch with this node may be missing
@@ -17,22 +17,43 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
   /** An instance that runs and can reach a node asks again within this time. */
   public static final int RETURN_MS = 3_000;
 
+  /** For so long a node remembers an instance whose connection has ended. */
+  public static final int MEMORY_MS = 3_600_000;
+
   static final int KIND = 13;
+
+  /** What has become of the connection of a poll. The order is part of the format. */
+  public enum Contact {
+    CONNECTED,
+    /** The instance has only just closed it, and may ask again. */
+    HUNG_UP,
+    /** It has closed it and stayed away, as when its process has ended. */
+    GONE,
+    /** The node has closed it, as the instance was silent. It may be frozen or cut off. */
+    LOST
+  }
 
   /**
    * What an instance said in its last poll.
    *
    * @param id the same at every node
    * @param silentMs how long ago that was
+   * @param isOld whether it is of 5a990681 or earlier
    */
-  public record Instance(long id, String state, long silentMs, boolean isConnected) {}
+  public record Instance(long id, String state, long silentMs, Contact contact, boolean isOld) {}
 
   static Roll read(ByteReader in) {
     Roll roll =
         new Roll(Member.read(in), Fields.readFlag(in), Fields.readFlag(in), new ArrayList<>());
+    Contact[] contacts = Contact.values();
     for (int left = in.count(); left > 0; left--) {
       roll.instances.add(
-          new Instance(in.unsigned(), Phrase.of(in.string()), in.natural(), Fields.readFlag(in)));
+          new Instance(
+              in.unsigned(),
+              Phrase.of(in.string()),
+              in.natural(),
+              contacts[in.below(contacts.length)],
+              Fields.readFlag(in)));
     }
     return roll;
   }
@@ -45,7 +66,7 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
     out.unsigned(instances.size());
     for (Instance each : instances) {
       out.unsigned(each.id()).string(each.state()).unsigned(each.silentMs());
-      Fields.writeFlag(out, each.isConnected());
+      Fields.writeFlag(out.unsigned(each.contact().ordinal()), each.isOld());
     }
   }
 }

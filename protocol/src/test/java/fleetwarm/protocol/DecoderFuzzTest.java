@@ -60,7 +60,11 @@ class DecoderFuzzTest {
         List.of(
             Answer.Segments.revoked(Cursor.START),
             new Answer.Segments(new byte[] {1}, 1, 1, List.of()).after(2),
-            new Roll(member, true, false, List.of(new Roll.Instance(-3, Census.WARM, 40, true))),
+            new Roll(
+                member,
+                true,
+                false,
+                List.of(new Roll.Instance(-3, Census.WARM, 40, Roll.Contact.LOST, true))),
             new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS),
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),

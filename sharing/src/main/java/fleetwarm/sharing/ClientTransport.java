@@ -3,6 +3,7 @@ package fleetwarm.sharing;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Keeper;
 import fleetwarm.client.Publication;
+import fleetwarm.client.PurgeCount;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
@@ -26,7 +27,7 @@ public final class ClientTransport implements Transport {
   private volatile boolean owesDrop;
 
   private volatile boolean wasPurged;
-  private volatile long earlierPurges = -1;
+  private volatile PurgeCount earlierPurges = PurgeCount.UNKNOWN;
   private volatile boolean isHushed;
   private volatile boolean savesOnlyToExit;
   private volatile boolean expectsEntries = true;
@@ -104,7 +105,7 @@ public final class ClientTransport implements Transport {
     owesDrop = earlier.owesDrop;
   }
 
-  private synchronized long purges() {
+  private synchronized PurgeCount purges() {
     return client == null ? earlierPurges : client.purges();
   }
 
@@ -261,7 +262,7 @@ public final class ClientTransport implements Transport {
     }
 
     @Override
-    public long knownPurges() {
+    public PurgeCount knownPurges() {
       return earlierPurges;
     }
 

@@ -1,9 +1,12 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Roll;
+import fleetwarm.protocol.Roll.Contact;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,16 +17,23 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Accounts for the instances of revoked builds, from one round of rolls after another. An instance
- * that was there at any time since the start counts until it says that it has dropped the code. It
- * does no I/O and knows no clock: times are milliseconds since the start.
+ * that was there at any time since the start counts until it says that it has dropped the code. So
+ * does one that fell silent before. It does no I/O and knows no clock: times are milliseconds since
+ * the start.
  */
 final class Muster {
   private static final String HUNG_UP = "has hung up, so it has ended or lost touch";
 
-  private record Word(String state, long atMs, boolean hasDropped) {}
+  private static final String LOST =
+      "has fallen silent within the last hour, so it is frozen, cut off or on a dead host";
+  private static final String MAY_KEEP =
+      "embeds release 5a990681, whose KeyedCache confirms a drop but keeps the code";
+
+  private record Word(String state, long atMs, boolean hasDropped, Contact contact) {}
 
   private final Map<Long, Word> lastWords = new HashMap<>();
   private final Set<Long> alive = new HashSet<>();
@@ -40,7 +50,7 @@ final class Muster {
   /** Takes all rolls of a build in this round. The build is as it was before the start. */
   void take(NodeStatus.Build build, List<Roll> rolls, List<String> problems, long askedAtMs) {
     for (Roll roll : rolls) {
-      roll.instances().forEach(each -> hear(each, askedAtMs, build.notes().revoked()));
+      roll.instances().forEach(each -> hear(each, askedAtMs, build.notes()));
     }
     if (!areOfAllMembers(rolls)) {
       gaps.addAll(
@@ -65,26 +75,56 @@ final class Muster {
         && members.size() == members.get(0).clusterSize();
   }
 
-  private void hear(Roll.Instance instance, long askedAtMs, boolean wasRevoked) {
+  private void hear(Roll.Instance instance, long askedAtMs, BuildNotes notes) {
     long atMs = askedAtMs - instance.silentMs();
+    String state = stateOf(instance, notes);
     // A word from before a new revocation is about one that has been lifted.
-    boolean hasDropped = instance.state().equals(Census.REVOKED) && (wasRevoked || atMs >= 0);
+    boolean hasDropped = state.equals(Census.REVOKED) && (notes.revoked() || atMs >= 0);
     lastWords.merge(
         instance.id(),
-        new Word(instance.state(), atMs, hasDropped),
+        new Word(state, atMs, hasDropped, instance.contact()),
         (one, other) -> one.atMs() > other.atMs() ? one : other);
-    listed.add(instance.id());
-    if (instance.isConnected() || atMs >= 0) {
+    if (instance.contact() == Contact.CONNECTED || instance.contact() == Contact.HUNG_UP) {
+      listed.add(instance.id());
+    }
+    if (instance.contact() == Contact.CONNECTED || atMs >= 0) {
       alive.add(instance.id());
     }
   }
 
+  /** The stock JVM and the small runtime name their main class, and have always told the truth. */
+  private static String stateOf(Roll.Instance instance, BuildNotes notes) {
+    if (!instance.state().equals(Census.REVOKED)) {
+      return instance.state();
+    }
+    return instance.isOld() && notes.textOf(Note.Kind.PROGRAM).isEmpty()
+        ? MAY_KEEP
+        : Census.REVOKED;
+  }
+
+  private Stream<Long> counted() {
+    return lastWords.keySet().stream().filter(id -> alive.contains(id) || isLost(id));
+  }
+
+  /** One that had dropped its code gets none without another poll. */
+  private boolean isLost(long id) {
+    return wordOf(id).contact() == Contact.LOST && !wordOf(id).state().equals(Census.REVOKED);
+  }
+
   long instances() {
-    return alive.size();
+    return counted().count();
+  }
+
+  /** How many closed their connections before the start, and so are taken to have ended. */
+  long gone() {
+    return lastWords.entrySet().stream()
+        .filter(each -> !alive.contains(each.getKey()) && !isLost(each.getKey()))
+        .filter(each -> !each.getValue().state().equals(Census.REVOKED))
+        .count();
   }
 
   long dropped() {
-    return alive.stream().filter(this::hasDropped).count();
+    return counted().filter(this::hasDropped).count();
   }
 
   private boolean hasDropped(long id) {
@@ -120,11 +160,11 @@ final class Muster {
 
   private String unconfirmed() {
     Map<String, Long> byState =
-        alive.stream()
+        counted()
             .filter(id -> !hasDropped(id))
             .collect(
                 Collectors.groupingBy(
-                    id -> listed.contains(id) ? wordOf(id).state() : HUNG_UP,
+                    id -> isLost(id) ? LOST : listed.contains(id) ? wordOf(id).state() : HUNG_UP,
                     TreeMap::new,
                     Collectors.counting()));
     return byState.entrySet().stream()

@@ -126,6 +126,11 @@ final class RevokeCommand implements Callable<Integer> {
     } while (!muster.doubts().isEmpty()
         && msSince(savedNs)
             < Math.max(timeout.toMillis(), muster.expectsReturns() ? RETURNS_MS : 0));
+    if (muster.gone() > 0) {
+      out.printf(
+          "not counted: %d that hung up within the last hour; any of those that is only cut off or out of heap keeps the code until it is back%n",
+          muster.gone());
+    }
     out.printf(
         "%d of %d instances in touch with the cache have dropped its shared code%n",
         muster.dropped(), muster.instances());

@@ -51,6 +51,21 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public boolean knowsPurges() {
+    return incoming.knowsPurges();
+  }
+
+  @Override
+  public boolean isFirst() {
+    return incoming.isFirst();
+  }
+
+  @Override
+  public boolean hasTimedOut() {
+    return responder.hasTimedOut();
+  }
+
+  @Override
   public boolean isReader() {
     return incoming.isReader();
   }

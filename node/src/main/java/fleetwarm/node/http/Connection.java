@@ -209,6 +209,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   @Override
+  public boolean hasTimedOut() {
+    return deadline.hasTimedOut();
+  }
+
+  @Override
   public synchronized void countIn(AtomicInteger open) {
     if (!open.equals(countedIn) && socket.isOpen()) {
       uncount();

@@ -28,6 +28,9 @@ interface Responder {
 
   boolean isAbandoned();
 
+  /** See {@link fleetwarm.node.serve.Reply#hasTimedOut}. */
+  boolean hasTimedOut();
+
   /** See {@link fleetwarm.node.serve.Reply#countIn}. */
   void countIn(AtomicInteger open);
 

@@ -19,6 +19,21 @@ public interface Reply {
     return false;
   }
 
+  /** See {@link fleetwarm.protocol.Incoming#knowsPurges}. */
+  default boolean knowsPurges() {
+    return true;
+  }
+
+  /** See {@link fleetwarm.protocol.Incoming#isFirst}. */
+  default boolean isFirst() {
+    return false;
+  }
+
+  /** Whether it is abandoned only because the node has given up on a silent client. */
+  default boolean hasTimedOut() {
+    return false;
+  }
+
   /** Whether the client has a key that cannot publish. */
   boolean isReader();
 

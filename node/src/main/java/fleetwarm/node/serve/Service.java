@@ -13,6 +13,7 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
@@ -54,6 +55,8 @@ public final class Service {
   private final Elections elections;
   private final Forebears forebears;
   private final Sightings sightings;
+  private final PurgeDates purgeDates;
+  private final OldPublishers oldPublishers = new OldPublishers();
   private final Readings readings;
   private final Readings hints;
   private final Readings scrapes;
@@ -72,6 +75,7 @@ public final class Service {
     usage = new Usage(shop, wallClock);
     stamps = new Stamps(wallClock);
     sightings = new Sightings(shop.nowMs());
+    purgeDates = new PurgeDates(shop, wallClock);
     notes = new NoteReader(shop.shelf());
     revocations = new Revocations(shop.shelf());
     readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
@@ -144,6 +148,7 @@ public final class Service {
         members(members, reply);
       } else {
         noteUse(request, reply);
+        noteOldStart(request, reply);
         if (now.serves()) {
           dispatch(request, reply);
         } else {
@@ -207,6 +212,15 @@ public final class Service {
     } else if (request instanceof Request.FetchRoutine fetch
         && !Onlooker.isMarked(fetch.cohort())) {
       usage.touch(fetch.fingerprint(), fetch.cohort());
+    }
+  }
+
+  private void noteOldStart(Request request, Reply reply) {
+    if (!reply.knowsPurges()
+        && request instanceof Request.OfBuild asked
+        && (reply.isFirst()
+            || (asked instanceof Request.Follow follow && follow.cursor().isStart()))) {
+      oldPublishers.noteStart(shop.shelf().build(asked.fingerprint()).id(), reply.caller());
     }
   }
 
@@ -296,7 +310,11 @@ public final class Service {
                 reply.answer(invalid(e));
                 return;
               }
-              replica.publish(stamped, then);
+              if (reply.knowsPurges() || oldPublishers.admit(publish, reply.caller(), store)) {
+                replica.publish(stamped, then);
+              } else {
+                reply.answer(OldPublishers.REFUSAL);
+              }
             });
   }
 
@@ -338,9 +356,11 @@ public final class Service {
       Channel channel = channels.of(report.fingerprint(), report.cohort());
       channel.reports.add(report.outcomes(), build.entries());
     }
+    long epoch = build.id().epoch();
+    long ageMs = Epochs.purgesBefore(epoch) == 0 ? 0 : purgeDates.ageMs(report.fingerprint());
     shop.replica()
         .withReplica(
-            replica -> reply.answer(new Answer.Acknowledged(replica.member(), build.id().epoch())));
+            replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch, ageMs)));
   }
 
   /** It is a hint, so it waits for no peer. */

@@ -1,14 +1,19 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roll;
+import fleetwarm.protocol.Roll.Contact;
 import fleetwarm.protocol.Scope;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,8 @@ final class Sightings {
   /** For each service, so that none can crowd out another. */
   private static final int MOST = 100_000;
 
+  private static final int MOST_GONE = 32_768;
+
   /** By then each instance that found no room has asked again. */
   private static final long OVERFLOW_MS = Heartbeat.LONGEST_WAIT_MS + Roll.RETURN_MS;
 
@@ -26,27 +33,45 @@ final class Sightings {
   private record Key(Hash fingerprint, long id, boolean isBeside) {}
 
   private static final class Sighting {
-    final String state;
     final long atMs;
+    final boolean isOld;
+    String state;
     @Nullable Reply connected;
-    long hungUpAtMs;
+    boolean isLost;
+    long endedAtMs;
 
     Sighting(String state, long atMs, Reply reply) {
       this.state = state;
       this.atMs = atMs;
+      isOld = !reply.knowsPurges();
       connected = reply;
     }
 
-    synchronized boolean isGone(long nowMs) {
-      if (connected != null && connected.isAbandoned()) {
+    synchronized Contact contact(long nowMs) {
+      if (connected != null) {
+        if (!connected.isAbandoned()) {
+          return Contact.CONNECTED;
+        }
+        isLost = connected.hasTimedOut();
         connected = null;
-        hungUpAtMs = nowMs;
+        endedAtMs = nowMs;
       }
-      return connected == null && nowMs - hungUpAtMs >= Roll.RETURN_MS;
+      if (isLost) {
+        return Contact.LOST;
+      } else if (nowMs - endedAtMs < Roll.RETURN_MS) {
+        return Contact.HUNG_UP;
+      }
+      state = state.equals(Census.REVOKED) ? Census.REVOKED : "";
+      return Contact.GONE;
+    }
+
+    boolean isForgotten(long nowMs) {
+      return nowMs - atMs >= Roll.MEMORY_MS && contact(nowMs) != Contact.CONNECTED;
     }
 
     synchronized Roll.Instance of(long id, long nowMs) {
-      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), connected != null);
+      Contact contact = contact(nowMs);
+      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), contact, isOld);
     }
   }
 
@@ -57,6 +82,9 @@ final class Sightings {
 
   private final Map<String, Book> byOwner = new ConcurrentHashMap<>();
   private final long wholeFromMs;
+
+  /** They show that an instance which another node has lost was back, and has ended since. */
+  private final Map<Key, Sighting> gone = new LinkedHashMap<>();
 
   Sightings(long nowMs) {
     wholeFromMs = nowMs + Roll.RETURN_MS;
@@ -73,18 +101,30 @@ final class Sightings {
   }
 
   /** Call it every second. */
-  void forgetThoseGone(long nowMs) {
-    byOwner.values().forEach(book -> book.sightings.values().removeIf(each -> each.isGone(nowMs)));
+  synchronized void forgetThoseGone(long nowMs) {
+    for (Book book : byOwner.values()) {
+      book.sightings.forEach(
+          (key, sighting) -> {
+            if (sighting.isForgotten(nowMs)) {
+              book.sightings.remove(key, sighting);
+            } else if (sighting.contact(nowMs) == Contact.GONE
+                && book.sightings.remove(key, sighting)) {
+              gone.remove(key);
+              gone.put(key, sighting);
+            }
+          });
+    }
+    Iterator<Sighting> oldest = gone.values().iterator();
+    while (oldest.hasNext() && (oldest.next().isForgotten(nowMs) || gone.size() > MOST_GONE)) {
+      oldest.remove();
+    }
   }
 
-  Roll roll(Member member, Hash fingerprint, boolean isRevoked, long nowMs) {
+  synchronized Roll roll(Member member, Hash fingerprint, boolean isRevoked, long nowMs) {
     Book book = bookOf(fingerprint);
     List<Roll.Instance> instances =
-        book.sightings.entrySet().stream()
-            .filter(
-                each ->
-                    each.getKey().fingerprint().equals(fingerprint)
-                        && !each.getValue().isGone(nowMs))
+        Stream.concat(book.sightings.entrySet().stream(), gone.entrySet().stream())
+            .filter(each -> each.getKey().fingerprint().equals(fingerprint))
             .map(each -> each.getValue().of(each.getKey().id(), nowMs))
             .toList();
     return new Roll(member, isRevoked, nowMs >= Math.max(wholeFromMs, book.wholeFromMs), instances);

@@ -4,6 +4,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.disk.Disk;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class Store {
   private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final RecentItems recent = new RecentItems();
   private Function<BuildId, List<Note>> outlasting = build -> List.of();
+  private Consumer<Hash> onPurge = build -> {};
   private Commit open = new Commit();
   private @Nullable Commit syncing;
   private long lastSequence;
@@ -241,6 +244,11 @@ public final class Store {
     outlasting = notes;
   }
 
+  /** What the listener writes goes into the commit of the purge. */
+  public void onPurge(Consumer<Hash> listener) {
+    onPurge = listener;
+  }
+
   /** Drops all that the build has in a lower epoch. */
   public void raiseEpoch(BuildId next) {
     Holding old = build(next.fingerprint());
@@ -263,6 +271,9 @@ public final class Store {
     open.namesOf(next);
     builds.put(next.fingerprint(), Holding.empty(next));
     count(next, -old.bytes());
+    if (Epochs.purgesBefore(next.epoch()) > Epochs.purgesBefore(old.id().epoch())) {
+      onPurge.accept(next.fingerprint());
+    }
     for (Note note : kept) {
       putChunk(next, note.chunk());
       putEntries(next, List.of(note.entry(next.fingerprint(), "")));
