@@ -1,7 +1,13 @@
 import signal
 import time
 
-from rig import Engine, builds, cluster, end, local, main, metric, need, tool, within
+from rig import PORT, Engine, builds, cluster, end, local, main, need, tool, within
+
+
+def has_connections():
+    time.sleep(1)
+    sockets = [line.split() for table in ("tcp", "tcp6") for line in open("/proc/net/" + table)]
+    return any(words[1].endswith(f":{PORT:04X}") and words[3] == "01" for words in sockets)
 
 
 def case():
@@ -16,10 +22,10 @@ def case():
     time.sleep(1)
     need(silent("get key good") == "bad, not compiled", "the instance took no code")
     end(killed.child)
-    need(within(30, lambda: metric(cache, "fleetwarm_node_followers") == 1), "the node does not count one follower")
+    need(has_connections(), "the node has no connection")
     silent.child.send_signal(signal.SIGSTOP)
     time.sleep(110)
-    need(within(90, lambda: metric(cache, "fleetwarm_node_followers") == 0), "the node keeps the connection")
+    need(within(90, lambda: not has_connections()), "the node keeps the connection")
     time.sleep(6)
 
     status, said = tool("revoke", "--timeout", "3s", "--cache", cache, build)

@@ -166,9 +166,11 @@ static void fetch(const char *home, const char *folder, List arguments, const ch
   if (fit.name) {
     List order = {0};
     tell(&order, "name", ITEMS(fit.name));
-    become_prepare(home, folder, &jdk, words, "drop-if-revoked", order);
+    pid_t asker = fork();
+    if (asker == 0) become_prepare(home, folder, &jdk, words, "drop-if-revoked", order);
+    status_of(asker);
   }
-  if (!fit.misfit) exit(0);
+  if (!fit.misfit && exists(aot_key_in(folder))) exit(0);
   // Of those that share a folder one fetches, and its failure is theirs too.
   bool is_first = lasting(lock_folder(folder, false)) >= 0;
   if (!is_first) await_folder(folder);

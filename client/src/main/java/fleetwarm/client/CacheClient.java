@@ -364,11 +364,6 @@ public final class CacheClient implements AutoCloseable {
     return desk.inbox.purges();
   }
 
-  /** The same, as far as it is known for what is published now. */
-  public PurgeCount purgesBeforePublishes() {
-    return desk.purges.known();
-  }
-
   public Counters counters() {
     return desk.meters.snapshot();
   }

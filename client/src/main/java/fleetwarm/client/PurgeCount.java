@@ -10,7 +10,7 @@ public record PurgeCount(long cluster, long count) {
   }
 
   /** Whether it counts a purge that the other does not. */
-  boolean exceeds(PurgeCount other) {
+  public boolean exceeds(PurgeCount other) {
     return count > (cluster == other.cluster ? Math.max(other.count, 0) : 0);
   }
 

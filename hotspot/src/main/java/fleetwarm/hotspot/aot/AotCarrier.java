@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.aot;
 
+import fleetwarm.client.BuildWatch;
 import fleetwarm.client.CacheClient;
 import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.cli.Arguments;
@@ -29,7 +30,7 @@ final class AotCarrier {
   void fetch(File draft) throws IOException, InterruptedException {
     try {
       CacheClient.Config config = config();
-      String published = new Delivery().fetch(config, draft.toPath());
+      String published = new Delivery().fetch(config, draft.toPath(), copy());
       if (!published.equals(new Launcher(order).sumFile(draft))) {
         throw new IOException("the AOT cache from the cluster is damaged");
       }
@@ -49,15 +50,21 @@ final class AotCarrier {
     }
   }
 
-  boolean findsRevoked() throws IOException, InterruptedException {
-    return new Delivery().findsRevoked(config());
+  void dropIfRevoked() throws IOException, InterruptedException {
+    try (BuildWatch watch = new BuildWatch(config(), "is about to start")) {
+      watch.askOnce(copy());
+    }
+  }
+
+  private CarriedFile copy() throws IOException {
+    return new CarriedFile(order.file("folder"), name, System.err);
   }
 
   /** A cache of classes is the same for every cohort, and no name may come to mean it. */
   private CacheClient.Config config() throws IOException {
     try {
       CacheOptions cache = cacheOptions();
-      return new CacheClient.Config(cache.addresses(), cache.key(), Attachment.buildOf(name), "")
+      return new CacheClient.Config(cache.addresses(), cache.key(), CarriedFile.buildOf(name), "")
           .through(cache.approach());
     } catch (UsageException e) {
       throw new IOException(e.getMessage(), e);

@@ -10,7 +10,12 @@ record AotFolder(File path) {
     return new File(path, "fleetwarm.aot");
   }
 
-  private File key() {
+  /** It tells which purges came before the cache. */
+  File purges() {
+    return new File(path, "fleetwarm.purges");
+  }
+
+  File key() {
     return new File(path, "fleetwarm.key");
   }
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch of an AOT cache. A start may be waiting behind it, so it soon gives up. */
@@ -20,34 +19,29 @@ final class Delivery implements Receiver {
 
   private final Map<String, byte[]> entries = new HashMap<>();
   private long heardNs;
-  private boolean isRevoked;
-  private boolean hasAnswer;
   private Pieces.@Nullable Whole whole;
   private @Nullable String failure;
 
   /** Returns the sum that the file was published with. */
-  String fetch(CacheClient.Config config, Path file) throws IOException, InterruptedException {
+  String fetch(CacheClient.Config config, Path file, CarriedFile copy)
+      throws IOException, InterruptedException {
     Pieces.Whole found;
     try (CacheClient client = CacheClient.start(config, this)) {
-      found = await(client, () -> whole);
+      try {
+        found = await(client);
+      } finally {
+        copy.noteYoungerThan(client.purges()); // A seeder that finds none goes on to make one.
+      }
     }
     found.write(file);
     return found.sum();
   }
 
-  /** It waits only for the first of the pieces, as a revoked build has none. */
-  boolean findsRevoked(CacheClient.Config config) throws IOException, InterruptedException {
-    try (CacheClient client = CacheClient.start(config, this)) {
-      return await(client, () -> hasAnswer ? isRevoked : null);
-    }
-  }
-
-  private synchronized <T> T await(CacheClient client, Supplier<@Nullable T> wanted)
+  private synchronized Pieces.Whole await(CacheClient client)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     heardNs = startNs;
-    T found;
-    while ((found = wanted.get()) == null) {
+    while (whole == null) {
       long leftNs =
           Math.min(heardNs - startNs + SILENCE_NS, LIMIT_NS) - (System.nanoTime() - startNs);
       if (failure != null || leftNs <= 0) {
@@ -57,13 +51,12 @@ final class Delivery implements Receiver {
       }
       TimeUnit.NANOSECONDS.timedWait(this, leftNs);
     }
-    return found;
+    return whole;
   }
 
   @Override
   public synchronized void received(List<Received> more) {
     heardNs = System.nanoTime();
-    hasAnswer = true;
     if (whole == null) {
       for (Received entry : more) {
         ByteReader code = entry.code();
@@ -77,15 +70,12 @@ final class Delivery implements Receiver {
   @Override
   public synchronized void revoked(boolean isNowRevoked) {
     if (isNowRevoked) {
-      isRevoked = true;
-      hasAnswer = true;
       fail("it is revoked");
     }
   }
 
   @Override
   public synchronized void booted() {
-    hasAnswer = true;
     fail(
         "no seeder has published one for this JDK, these jars and these options. Give one --aot, and the same arguments");
   }

@@ -102,18 +102,10 @@ public final class Prepare {
   }
 
   private void dropIfRevoked() throws IOException, InterruptedException {
-    boolean isRevoked;
     try {
-      isRevoked = new AotCarrier(order, order.get("name")).findsRevoked();
-      if (isRevoked) {
-        folder.dropCache();
-      }
+      new AotCarrier(order, order.get("name")).dropIfRevoked();
     } catch (IOException e) {
       say("the folder keeps its AOT cache, whether or not that is revoked: " + e.getMessage());
-      return;
-    }
-    if (isRevoked) {
-      throw new IOException("deleted " + folder.cache() + ": it is revoked");
     }
   }
 

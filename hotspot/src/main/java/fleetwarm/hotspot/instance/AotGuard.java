@@ -78,8 +78,8 @@ final class AotGuard {
     }
   }
 
-  /** Call it before main. */
-  static void start(
+  /** Call it before main. Returns null if it has turned the cache off. */
+  static @Nullable CachedJars start(
       File key, BuiltinClassLoader loader, URLClassPath path, Instrumentation instrumentation) {
     try {
       CachedJars jars = new CachedJars(key);
@@ -92,8 +92,10 @@ final class AotGuard {
       } else {
         Raw.UNSAFE.putReferenceVolatile(loader, LOCKS, new Locks(guard));
       }
+      return jars;
     } catch (IOException | RuntimeException | LinkageError e) {
       turnCacheOff(instrumentation, String.valueOf(e.getMessage()));
+      return null;
     }
   }
 

@@ -16,19 +16,24 @@ final class CachedJars {
   private static final String STAMP = "fleetwarm.jars";
   private static final long BILLION = 1_000_000_000;
 
+  final File folder;
+
+  /** The text of the folder's key. */
+  final String key;
+
   private final Map<File, @Nullable Inode> files = new HashMap<>();
   private boolean hasFolders;
 
   /** Throws if they are not those that the launcher has checked. */
-  CachedJars(File key) throws IOException {
+  CachedJars(File keyFile) throws IOException {
+    folder = Objects.requireNonNull(keyFile.getParentFile());
     String checked = System.clearProperty(STAMP);
-    Inode cache = Inode.of(new File(key.getParentFile(), "fleetwarm.aot"));
+    Inode cache = Inode.of(new File(folder, "fleetwarm.aot"));
     long stamp = cache == null ? 0 : stampOf(cache);
-    String text;
-    try (InputStream in = new FileInputStream(key)) {
-      text = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
+    try (InputStream in = new FileInputStream(keyFile)) {
+      key = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
     }
-    for (String line : text.split("\n", 0)) {
+    for (String line : key.split("\n", 0)) {
       boolean isFolder = line.startsWith("folder ");
       boolean isAbsent = line.startsWith("absent ");
       if (isFolder || isAbsent || line.startsWith("jar ")) {

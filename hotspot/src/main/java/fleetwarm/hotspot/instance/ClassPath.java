@@ -12,6 +12,7 @@ import java.util.Map;
 import jdk.internal.loader.BuiltinClassLoader;
 import jdk.internal.loader.URLClassPath;
 import jdk.internal.misc.VM;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM puts an agent's jar at the end of the service's class path, and its search for the
@@ -28,21 +29,23 @@ final class ClassPath {
 
   /**
    * Undoes both, and guards an AOT cache. Call it before main, once the agent's own classes are
-   * loaded.
+   * loaded. Returns the files of that cache, if one is in use.
    */
-  static void rewind(Instrumentation instrumentation) {
+  static @Nullable CachedJars rewind(Instrumentation instrumentation) {
     Wire.openInternals(instrumentation);
     if (!(ClassLoader.getSystemClassLoader() instanceof BuiltinClassLoader loader)) {
-      return;
+      return null;
     }
+    CachedJars cached = null;
     URLClassPath path = (URLClassPath) read(loader, BuiltinClassLoader.class, "ucp");
     takeAgentOff(loader, path);
     for (String option : VM.getRuntimeArguments()) {
       if (option.startsWith(AOT_OPTION) && option.endsWith("/fleetwarm.aot")) {
         File folder = new File(option.substring(AOT_OPTION.length())).getParentFile();
-        AotGuard.start(new File(folder, "fleetwarm.key"), loader, path, instrumentation);
+        cached = AotGuard.start(new File(folder, "fleetwarm.key"), loader, path, instrumentation);
       }
     }
+    return cached;
   }
 
   private static void takeAgentOff(BuiltinClassLoader loader, URLClassPath path) {

@@ -109,7 +109,10 @@ final class Comeback {
       Work work = new Work(instance, options, build, transport, memory, volunteer);
       started = transport;
       mayHaveCode = !options.seed;
-      work.run(monitor, limit);
+      CachedJars aot = instance.aotCache;
+      try (AotWatch _ = aot == null ? null : AotWatch.begin(aot, options.cache, instance.log)) {
+        work.run(monitor, limit);
+      }
     } while (!instance.exiting
         && !options.seed
         && (volunteer == null || !volunteer.isChosen())

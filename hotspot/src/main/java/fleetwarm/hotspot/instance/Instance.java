@@ -62,6 +62,9 @@ public final class Instance implements Runnable {
 
   final Room room = new Room(this);
 
+  /** Of the AOT cache that the JVM has started from. */
+  @Nullable CachedJars aotCache;
+
   private final String words;
   private final File engine;
 
@@ -99,7 +102,7 @@ public final class Instance implements Runnable {
   /** Called by the agent, before the service's main method. It returns at once. */
   public static void start(String own, Instrumentation instrumentation) {
     JdkClasses.loadForHandles();
-    ClassPath.rewind(instrumentation);
+    CachedJars aotCache = ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
     List<String> all = List.of(jdk.internal.misc.VM.getRuntimeArguments());
     AddedOptions.hide(all, instrumentation);
@@ -107,6 +110,7 @@ public final class Instance implements Runnable {
     String words = AddedOptions.areIn(arguments) ? own : InjectedOptions.complete(own);
     boolean isStrict = System.clearProperty("fleetwarm.strict") != null;
     Instance instance = new Instance(words, engine, arguments, instrumentation);
+    instance.aotCache = aotCache;
     try {
       Room.addMetaspace(arguments);
       hideOwnClasses(); // Before a later agent can see the classes that this takes.

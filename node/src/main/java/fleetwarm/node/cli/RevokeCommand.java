@@ -143,6 +143,10 @@ final class RevokeCommand implements Callable<Integer> {
 
   /** One may serve other builds too, so it is revoked only by its own fingerprint. */
   private static void tellOfAttachments(Survey survey, List<Build> revoked, PrintWriter out) {
+    if (revoked.stream().anyMatch(build -> !build.notes().attachedTo().isEmpty())) {
+      out.println(
+          "no node knows which folders have this AOT cache: each goes on giving it to starts, until 'prepare --fetch' or a running instance deletes it");
+    }
     for (Build other : survey.builds()) {
       if (!other.notes().revoked()
           && revoked.stream()
