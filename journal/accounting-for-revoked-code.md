@@ -13,11 +13,19 @@
 
 The first sketch cleared the outbox at a revocation. That would fail a seeder whose build is revoked and lifted, so only a purge clears it.
 
+A count says nothing to a client that has heard none before. Refusing its outbox would fail each quick start of a build that was ever purged, so it [asks for the purge's age](bugs/unanswered-client-publishes-after-a-purge.md). Clients of 5a990681 read neither, so [the nodes judge those](bugs/old-outbox-follows-a-purge.md).
+
 ## A count of instances
 
 Sums of censuses cannot tell one instance that moves from one that ends while another starts. A new field in each poll would miss the old instances, which matter most. But every client draws the start of its nonces once, so that is its id.
 
 No instance says goodbye when it is killed. One that hung up before the command began has ended, if it asks no node within 3 s, which is about twice a client's longest pause. One that was there after the command began must confirm, or the command fails. So an instance that ends in that moment costs a second run.
+
+A goodbye at each exit was considered. Every killed pod would then fail the command, and so would every instance of an earlier release. The kernel does close a killed process's connection, while a frozen or cut-off instance leaves that to the node. So [only those count as lost](bugs/revoke-forgets-a-silent-instance.md).
+
+## A lost majority
+
+`revoke` exits with 0 only if every member has the revocation, so any one survivor restores it. `faults/cluster/recovery-loses-a-revocation` wipes two of three disks, and then restores two from before the revocation. It held, with no change. A revocation that only the lost disks had goes as any saved entry does. Instances could bring it back, but then a reader's key could revoke a build.
 
 ## A revocation during an open retire
 
@@ -25,7 +33,7 @@ The missing member may have counted the votes, so the others cannot call the ret
 
 ## What it does not do
 
-- Nobody can count an instance that has no connection to any node and does not ask, as when it is cut off or out of heap. It drops the code when it is back.
-- Instances of 5a990681 cannot read the count, and their outboxes still follow a purge.
+- An instance whose connection was closed from its own side, as by a proxy or for a full heap, looks like one that has ended. One that is silent for an hour, or while its node restarts, is forgotten. Each drops the code when it is back.
+- Instances of 5a990681 cannot read the count, so one that misses the whole revocation keeps the code. If it never had a pack, its outbox follows the purge.
 - A member that counted the votes alone says that the build is not revoked, until a voter has learned of the new epoch. It has none of the old code.
 - A start that no `--fetch` precedes uses a revoked AOT cache. It would have to wait for a node before the JVM exists.

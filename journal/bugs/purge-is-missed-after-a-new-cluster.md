@@ -1,19 +1,13 @@
-# purge-is-missed-after-a-new-cluster (open)
+# A client missed a purge after the cluster was deployed anew
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A client that has outlived a cluster in which its build was purged keeps code that the new cluster purges while it is away.
+**Showed as.** A client had outlived a cluster in which its build was purged. It kept code that the new cluster purged while it was away.
 
-Class: W (a false success)
+**Cause.** It kept the highest count of purges that it had heard, from whichever cluster.
 
-Takes: a fault, after unusual use
+**Fix.** A `PurgeCount` names its cluster, and a new cluster counts from 0. A whole answer also lowers the count. The inbox and the outbox use the same rule.
 
-Promise: docs/guarantees.md: "An instance that has missed a revocation and its purge drops the code when it is back".
+**Cost.** A client that moves to a cluster which has ever purged its build drops its code once, and stops seeding.
 
-Shows: a build is purged, and the cluster is deployed anew under a running client. That client then misses a revocation and its purge, and keeps the code.
-
-Cause: `Inbox.hear` keeps the highest count of purges that it has heard, from whichever cluster.
-
-**Fix.** None yet.
-
-**Test.** `faults/client/purge-is-missed-after-a-new-cluster`, which is expected to fail.
+**Test.** `faults/client/purge-is-missed-after-a-new-cluster`, which failed without the fix.

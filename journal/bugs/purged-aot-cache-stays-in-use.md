@@ -1,19 +1,13 @@
-# purged-aot-cache-stays-in-use (open)
+# A purged AOT cache stayed in its folder
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A host that runs no --fetch between the revoke of an AOT cache and its purge keeps the purged file, and gives it to each later start.
+**Showed as.** A host ran no `--fetch` between a revocation and its purge. Its next `--fetch` kept the file, and each start used it.
 
-Class: W (a false success)
+**Cause.** `--fetch` asked only whether the file was revoked just then.
 
-Takes: plain use of `revoke`
+**Fix.** The folder records how many purges came before its file. `--fetch` deletes a file that is older than the last purge, and fetches the new one if there is one. It no longer downloads a piece in order to ask.
 
-Promise: docs/aot.md: after `revoke`, "The next `--fetch` then deletes the file from its folder"; docs/runbook.md: "If the code was at fault, purge it."
+**Cost.** One small file in the folder, only for a cache that was ever purged.
 
-Shows: `revoke` and `revoke --lift --purge` of the file both exit with 0. A host that started nothing between them keeps the purged file through its next `--fetch`, and its starts load classes from it. No node or link fails. A host that had a start between them does without.
-
-Cause: for a fitting file, `--fetch` asks only whether its build is revoked just now (`Delivery.findsRevoked`). It takes an empty pack for "not revoked", and compares neither the epoch nor the published sum with the folder's. So, by reading, it keeps the old file after a seeder has published a new one too.
-
-**Fix.** None yet.
-
-**Test.** `faults/aot/purged-aot-cache-stays-in-use`, which is expected to fail.
+**Test.** `faults/aot/purged-aot-cache-stays-in-use`, which failed without the fix.

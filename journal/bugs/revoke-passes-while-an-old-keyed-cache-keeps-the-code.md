@@ -1,19 +1,13 @@
-# revoke-passes-while-an-old-keyed-cache-keeps-the-code (open)
+# `revoke` believed a `KeyedCache` of 5a990681
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** revoke counts a KeyedCache of release 5a990681 as having dropped its code and exits with 0, while get still returns that code.
+**Showed as.** `revoke` printed "1 of 1 instances" and exited with 0, while `get` still returned the revoked value.
 
-Class: W (a false success)
+**Cause.** That release's `KeyedCache` reports a drop that it has not made, and a roll did not tell the release.
 
-Takes: plain use, with an embedder of release 5a990681
+**Fix.** A roll marks instances of earlier releases. Their word counts only if the build names a main class, as those of the stock JVM and the small runtime do.
 
-Promise: O26: `revoke` exits with 1 if some instances keep the code.
+**Cost.** `revoke` also exits with 1 for an embedder of 5a990681 that uses `Sharing` directly and has dropped the code, since no node can tell the two apart. An embedder that gives itself the trait "main class" is still believed.
 
-Shows: `revoke` prints "1 of 1 instances" and exits with 0, while `get` still returns the revoked value.
-
-Cause: that release's `KeyedCache` reports a drop that it has not made, and a `Roll` does not tell which release has reported.
-
-**Fix.** None yet.
-
-**Test.** `faults/client/revoke-passes-while-an-old-keyed-cache-keeps-the-code`, which is expected to fail.
+**Test.** `faults/client/revoke-passes-while-an-old-keyed-cache-keeps-the-code`, which failed without the fix.

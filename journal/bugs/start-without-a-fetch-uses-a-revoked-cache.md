@@ -14,8 +14,6 @@ Shows: `revoke` of an AOT cache's fingerprint exits with 0, and the next start l
 
 Cause: the launcher chooses the file before `execve`, and asks no node, because no start may wait for the cache. A JVM cannot give the file up later.
 
-Same mistake: `revoke` does not count the instances that run from the file, as they follow only their own build.
-
-**Fix.** None yet.
+**Fix.** None is possible while no start may wait for the cache: the JVM maps the file before any code runs. [The instance then deletes the file, and `revoke` counts it](revoke-misses-instances-of-an-aot-cache.md). `revoke` says that it cannot know of the folders.
 
 **Test.** `faults/aot/start-without-a-fetch-uses-a-revoked-cache`, which is expected to fail.

@@ -1,19 +1,13 @@
-# unanswered-client-publishes-after-a-purge (open)
+# A client that no node had answered sent purged code
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A client that has been cut off since its start sends what it had queued before a purge, and new instances run it.
+**Showed as.** A client started during an outage, queued code, and was back only after a purge. It saved that code, and a new instance ran it.
 
-Class: W (purged code comes back)
+**Cause.** It took the first count of purges that it heard for no news. It could not tell whether the purge was before its start.
 
-Takes: a fault
+**Fix.** Each node notes when it purged a build, and its answer to a report gives that age. A client that has queued code before it first hears of a purge asks a majority, and refuses its outbox if that is older. Each attempt now checks the epoch that it names, which the retry after a search for other nodes had skipped.
 
-Promise: docs/guarantees.md: "no client sends what it had queued before a purge".
+**Cost.** One more round trip before such a client's first save, only for a build that was ever purged. A node's clock that is set forward between the purge and that question makes the purge seem older.
 
-Shows: a client starts during an outage, queues code, and is back only after the purge. It saves that code, and a new instance runs it. One that had started before the outage does not.
-
-Cause: its count of purges is unknown, so `Purges.learn` takes the first for no news, and `Parcel.mayGoTo` admits any epoch.
-
-**Fix.** None yet.
-
-**Test.** `faults/client/unanswered-client-publishes-after-a-purge`, which is expected to fail.
+**Test.** `faults/client/unanswered-client-publishes-after-a-purge`, which failed without the fix. `faults/client/start-in-an-outage-after-a-purge-saves-nothing` shows that younger code is still saved.

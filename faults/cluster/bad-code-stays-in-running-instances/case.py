@@ -1,5 +1,6 @@
 import signal
 import sys
+import threading
 
 from fleet import METHODS, Fleet, broken, until
 
@@ -17,9 +18,14 @@ def left_its_frame(name):
     return "Mart.spin" in f.rig.log(name).split("spinning")[-1]
 
 
-def lacks_only_a_count():
-    code, said = f.rig.run("revoke", "mart")
-    return code == 1 and "3 of 3 instances" in said and "the revocation is saved, but not every member" in said
+def waits_for(name):
+    """Runs revoke once, while that instance is frozen for the first seconds."""
+    f.running[name].send_signal(signal.SIGSTOP)
+    thaw = threading.Timer(6, f.running[name].send_signal, [signal.SIGCONT])
+    thaw.start()
+    outcome = f.rig.run("revoke", "--timeout", "60s", "mart")
+    thaw.join()
+    return outcome
 
 
 def has_heard(name):
@@ -46,7 +52,9 @@ says("revoke counts them, with a node down", 1, "2 of 3 instances", "revoke", "-
 f.expect("those have left the running frame", until(lambda: left_its_frame("a") and left_its_frame("b"), 10))
 f.running["frozen"].send_signal(signal.SIGCONT)
 f.expect("the third does when it is back", until(lambda: left_its_frame("frozen"), 60))
-f.expect("and is counted, so that only the missing node's count fails the command", until(lacks_only_a_count, 60))
+code, said = f.rig.run("revoke", "--timeout", "60s", "mart")
+lacks_only_a_count = code == 1 and "3 of 3 instances" in said and "is saved, but not every member" in said
+f.expect("and is counted, so that only the missing node's count fails the command", lacks_only_a_count, said)
 for name in list(f.running):
     f.kill(name)
 
@@ -69,7 +77,8 @@ f.expect("the running instance takes code again", until(lambda: f.installs("fres
 f.expect("as does a new one", f.starts_warm("last", "buy", "--auto-seed"))
 
 # The runbook's way to new code for the same build.
-says("it is revoked again", 0, "2 of 2 instances", "revoke", "--timeout", "60s", "mart")
+code, said = waits_for("last")
+f.expect("it is revoked again, by one run that waits", code == 0 and "2 of 2 instances" in said, said)
 before = f.installs("fresh", "")
 says("and purged", 0, "retired the code", "revoke", "--lift", "--purge", "mart")
 f.expect("instances hear of that", until(lambda: f.rig.log("fresh").count("no longer revoked") == 2, 60))

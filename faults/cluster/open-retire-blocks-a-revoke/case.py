@@ -69,12 +69,16 @@ def revokes(version, during_a_retire):
     if not rig.ready():
         broken("the node did not come back")
     # Without the dead node's count, revoke cannot exit with 0.
-    is_saved = "1 of 1 instances" in said and "the revocation is saved, but not every member" in said
+    is_saved = status == 1 and "1 of 1 instances" in said and "the revocation is saved, but not every member" in said
     time.sleep(3)
     rig.spawn(f"late-{version}", "java", "--", *rig.build(version), "300000", "slow")
     stays = until(lambda: "code is revoked" in rig.log(f"late-{version}"), 30)
     print(f"          still revoked once the node is back: {stays}", flush=True)
-    return is_saved and dropped and stays
+    if not is_saved:
+        return False
+    status, said = rig.run("revoke", "--timeout", "60s", re.search(r"revoked (\w+)", said)[1])
+    print(f"          and then revoke {status}; {said.splitlines()[-1]}", flush=True)
+    return dropped and stays and status == 0 and "1 of 1 instances" in said
 
 
 if not revokes(1, False):
