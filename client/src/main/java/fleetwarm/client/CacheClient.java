@@ -354,6 +354,11 @@ public final class CacheClient implements AutoCloseable {
     desk.warmth.tell(reason);
   }
 
+  /** Has a purge refuse all later publishes too, as it does for a client with a seeder's run. */
+  public void noteSeeder() {
+    desk.purges.noteSeeder();
+  }
+
   /** Tells {@code revoke} that this instance runs none of the code that it has received. */
   public void reportRevoked() {
     desk.warmth.setRevoked(true);

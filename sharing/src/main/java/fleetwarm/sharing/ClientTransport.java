@@ -110,6 +110,11 @@ public final class ClientTransport implements Transport {
   }
 
   @Override
+  public void noteSeeder() {
+    client().noteSeeder();
+  }
+
+  @Override
   public void reportRevoked() {
     owesDrop = false;
     client().reportRevoked();

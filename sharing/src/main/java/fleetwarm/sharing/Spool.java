@@ -56,6 +56,7 @@ final class Spool {
     published = memory.newInts();
     saved = memory.newInts();
     batchNs = nowNs - GATHER_NS;
+    transport.noteSeeder();
   }
 
   synchronized boolean hasRoom() {

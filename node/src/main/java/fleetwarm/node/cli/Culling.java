@@ -9,7 +9,6 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** What {@code retire} and {@code expire} share: settling a choice of builds, and retiring them. */
@@ -44,19 +43,24 @@ final class Culling {
     return build.notes().pinned() || build.notes().revoked();
   }
 
-  /** Without a failed seeder's note, {@code await} would pass for the name's earlier build. */
+  /**
+   * Without a failed seeder's note, {@code await} would pass for the name's earlier build, or for
+   * its other cohorts.
+   */
   private static boolean overrules(Build build, List<Build> others) {
     return build.notes().notes().stream()
         .map(Run::of)
         .filter(Objects::nonNull)
-        .anyMatch(run -> run.turn() > lastTurn(run.name(), others).orElse(Long.MAX_VALUE));
+        .anyMatch(run -> overrules(run, others));
   }
 
-  private static OptionalLong lastTurn(String name, List<Build> builds) {
-    return builds.stream()
-        .flatMap(build -> build.notes().runs(name).stream())
-        .mapToLong(Run::turn)
-        .max();
+  private static boolean overrules(Run run, List<Build> others) {
+    List<Run> namesakes =
+        others.stream().flatMap(build -> build.notes().runs(run.name()).stream()).toList();
+    return run.turn() != 0
+        && !namesakes.isEmpty()
+        && namesakes.stream()
+            .noneMatch(other -> other.cohort().equals(run.cohort()) && other.turn() >= run.turn());
   }
 
   /**

@@ -4,12 +4,16 @@ import fleetwarm.protocol.FleetKey;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "keygen",
@@ -43,8 +47,15 @@ final class KeygenCommand implements Callable<Integer> {
 
   @Mixin KeyOption fleet = new KeyOption();
 
+  @Spec @Nullable CommandSpec spec;
+
   @Override
   public Integer call() throws IOException {
+    if (fleet.file != null && service == null && !reader) {
+      throw new ParameterException(
+          Objects.requireNonNull(spec).commandLine(),
+          "to derive a key from --key-file, add --service or --reader; for a new fleet key, leave it out");
+    }
     try {
       key().create(file);
       return 0;

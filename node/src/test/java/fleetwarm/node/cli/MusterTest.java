@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MusterTest {
-  private static final Build BUILD = new Build(Hash.of(new byte[1]), 0, 1, 1, 0, 0, BuildNotes.NONE);
+  private static final Build BUILD =
+      new Build(Hash.of(new byte[1]), 0, 1, 1, 0, 0, BuildNotes.NONE);
 
   /** Each word is of the same instance, and from a member of its own. */
   private static Muster of(Roll.Instance... words) {

@@ -1,0 +1,13 @@
+# An embedder's backlog followed a purge
+
+**Found by** a model reviewer, by reading.
+
+**Showed as.** A program seeded with `Sharing.publish` but named no run. After a purge it saved the code that had waited in its spool.
+
+**Cause.** A purge refuses later publishes only for a seeder, and the client knew a seeder only by its run.
+
+**Fix.** A spool tells its client that it is a seeder's.
+
+**Cost.** Such a program saves nothing after a purge until it is restarted.
+
+**Test.** `faults/client/spooled-code-follows-a-purge`, which failed without the fix.
