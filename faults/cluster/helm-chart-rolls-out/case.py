@@ -197,13 +197,12 @@ def add_relays():
     return relay
 
 
-def fetch_aot_cache(relay):
-    """Of a build that is not seeded yet, and whose arguments need the container's variables and folder."""
+def start_through(relay):
+    """Of a build that is not seeded yet. Its pods still have an annotation that made them wait for the nodes."""
 
     def with_aot(secret, **env):
-        arguments = "$(COLLECTOR)  -Xmx128m\n-jar ../shop.jar"
-        annotations = {"fleetwarm/key-secret": secret, "fleetwarm/aot": arguments}
-        pod = template(annotations, COLLECTOR="-XX:+UseParallelGC", **env)
+        arguments = "-XX:+UseParallelGC -Xmx128m -jar ../shop.jar"
+        pod = template({"fleetwarm/key-secret": secret, "fleetwarm/aot": arguments}, **env)
         pod["spec"]["containers"][0] |= {"command": [f"{JDK}/bin/java", *arguments.split()], "workingDir": "/etc"}
         return pod
 
@@ -211,30 +210,30 @@ def fetch_aot_cache(relay):
         box = kubelet.start(create(f"aot-{len(kubelet.boxes)}", pod))
         return box, eventually(f"{box.name} serves", lambda: get(box, 8080, "/"))
 
+    def metric(box, port, name):
+        found = re.search(rf"^fleetwarm_{name}(?:{{.*}})? (\S+)", get(box, port, "/metrics") or "", re.M)
+        return float(found[1]) if found else 0
+
     def has_published():
         assert all(get(seeder, 8080, "/") == answer for _ in range(200))
-        return "published the AOT cache" in seeder.output()
+        return metric(seeder, 9404, "instance_published_saved") >= 200
 
-    # A fetch leaves a relay that is held up, so it may take more than one pod.
+    # An instance leaves a relay that is held up, so it may take more than one pod.
     def has_come_through_the_relay():
-        box, its_answer = serving(with_aot("fleetwarm-shop-reader", FLEETWARM_OPTIONS="--metrics 0.0.0.0:9404"))
-        assert its_answer == answer and "/fleetwarm-aot/fleetwarm.aot" in Path(f"/proc/{box.pid()}/maps").read_text()
-        eventually("it has kept its own options", lambda: get(box, 9404, "/metrics"))
+        box, its_answer = serving(with_aot("fleetwarm-shop-reader", FLEETWARM_OPTIONS=metrics))
+        assert its_answer == answer
+        eventually("it has its options and code", lambda: metric(box, 9404, "instance_entries_received"))
         box.stop()
-        served = re.search(r"^fleetwarm_relay_served_bytes_total (\S+)", get(relay, 7401, "/metrics") or "", re.M)
-        return served and float(served[1]) > 100_000
+        return metric(relay, 7401, "relay_served_bytes_total") > 100_000
 
-    for name in "memory.max", "memory/memory.limit_in_bytes":  # A seeder asks its control group for room.
-        limit = kubelet.images["shop"].path(f"sys/fs/cgroup/{name}")
-        limit.parent.mkdir(parents=True)
-        limit.write_text(f"{2 << 30}\n")
+    metrics = "--metrics 0.0.0.0:9404"
     probe = with_aot("fleetwarm-shop")
     eventually("pods get the relay", lambda: "FLEETWARM_RELAY" in str(create("probe", probe, "--dry-run=server")))
-    assert "'--auto-seed --aot /var/cache/fleetwarm-aot'" in str(create("probe", probe, "--dry-run=server"))
+    assert "--fetch" not in str(create("probe", probe, "--dry-run=server")), "the pod's start waits for the nodes"
     serving(with_aot("missing", JAVA_HOME="/nowhere"))[0].stop()
-    seeder, answer = serving(with_aot("fleetwarm-shop", FLEETWARM_OPTIONS=SEEDING))
-    eventually("the seeder has published an AOT cache", has_published, step=0)
-    eventually("a pod starts from it, through the relay", has_come_through_the_relay)
+    seeder, answer = serving(with_aot("fleetwarm-shop", FLEETWARM_OPTIONS=f"{SEEDING} {metrics}"))
+    eventually("the seeder has saved code", has_published, step=0)
+    eventually("a pod gets it through the relay", has_come_through_the_relay)
 
 
 os.umask(0o022)
@@ -250,7 +249,7 @@ try:
     for step in check_opting_in, roll_out, expire, resize:
         step()
         saved.check(step.__name__)
-    fetch_aot_cache(add_relays())
+    start_through(add_relays())
     saved.check("the relays")
 except Exception as failure:
     sys.exit(kubelet.report(failure))

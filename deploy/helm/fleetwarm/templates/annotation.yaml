@@ -1,4 +1,4 @@
-{{/* Adds to an annotated pod what deploy/opt-in.yaml adds by hand, and its relay and AOT cache. */}}
+{{/* Adds to an annotated pod what deploy/opt-in.yaml adds by hand, and its relay. */}}
 {{- with $version := include "fleetwarm.policyVersion" . }}
 {{/* One name for all releases, so that a second cannot take over the first one's pods. */}}
 {{- $name := "fleetwarm" }}
@@ -21,9 +21,9 @@ spec:
         object.spec.containers.exists(c, c.name == object.metadata.annotations["fleetwarm/container"])
     - name: has-none-of-our-names
       expression: >
-        !object.spec.?volumes.orValue([]).exists(v, v.name in ["fleetwarm-agent", "fleetwarm-key", "fleetwarm-aot"]) &&
-        !object.spec.?initContainers.orValue([]).exists(c, c.name in ["fleetwarm", "fleetwarm-aot"]) &&
-        !object.spec.containers.exists(c, c.name in ["fleetwarm", "fleetwarm-aot"])
+        !object.spec.?volumes.orValue([]).exists(v, v.name in ["fleetwarm-agent", "fleetwarm-key"]) &&
+        !object.spec.?initContainers.orValue([]).exists(c, c.name == "fleetwarm") &&
+        !object.spec.containers.exists(c, c.name == "fleetwarm")
   variables:
     - name: annotations
       expression: object.metadata.annotations
@@ -37,10 +37,6 @@ spec:
       expression: '"/spec/containers/" + string(variables.index)'
     - name: own
       expression: variables.container.?env.orValue([]).map(e, e.name)
-    - name: arguments
-      expression: variables.annotations[?"fleetwarm/aot"].orValue("").findAll("\\S+")
-    - name: aot
-      expression: 'variables.arguments == [] ? "" : " --aot /var/cache/fleetwarm-aot"'
   mutations:
     - patchType: JSONPatch
       jsonPatch:
@@ -67,7 +63,7 @@ spec:
             path: "/spec/initContainers/" + string(size(object.spec.?initContainers.orValue([]))) + "/resources"}])
     - patchType: JSONPatch
       jsonPatch:
-        # The container's own variables win, but for those that are extended.
+        # The container's own variables win, but LD_PRELOAD is extended.
         expression: >
           (has(variables.container.env) ? [] : [JSONPatch{op: "add", path: variables.at + "/env", value: []}]) +
           (has(variables.container.volumeMounts) ? [] : [JSONPatch{op: "add", path: variables.at + "/volumeMounts", value: []}]) +
@@ -77,34 +73,14 @@ spec:
             {{- if $.Values.relays.enabled }}
             ["FLEETWARM_RELAY", "{{ $.Release.Name }}-relay.{{ $.Release.Namespace }}.svc:7401"],
             {{- end }}
-            ["FLEETWARM_OPTIONS", ("FLEETWARM_OPTIONS" in variables.own ? "$(FLEETWARM_OPTIONS)" : "--auto-seed") + variables.aot],
+            ["FLEETWARM_OPTIONS", "--auto-seed"],
             ["LD_PRELOAD", ("LD_PRELOAD" in variables.own ? "$(LD_PRELOAD):" : "") + "/opt/fleetwarm-agent/lib/libfleetwarm.so"]
           ].filter(e, e[0] != "FLEETWARM_RELAY" || !("FLEETWARM_CACHE" in variables.own)).map(e,
-            e[0] == "LD_PRELOAD" || (e[0] == "FLEETWARM_OPTIONS" && variables.aot != "") || !(e[0] in variables.own),
+            e[0] == "LD_PRELOAD" || !(e[0] in variables.own),
             JSONPatch{op: "add", path: variables.at + "/env/-", value: Object.spec.containers.env{name: e[0], value: e[1]}}) +
           [["fleetwarm-agent", "/opt/fleetwarm-agent"], ["fleetwarm-key", "/etc/fleetwarm-agent"]].map(m,
             JSONPatch{op: "add", path: variables.at + "/volumeMounts/-", value: Object.spec.containers.volumeMounts{
               name: m[0], mountPath: m[1], readOnly: true}})
-    - patchType: JSONPatch
-      jsonPatch:
-        # An AOT cache fits one JDK, its jars and some of its options, so this step is set up like the service.
-        expression: >
-          variables.aot == "" ? [] : [
-            JSONPatch{op: "add", path: "/spec/volumes/-", value: Object.spec.volumes{
-              name: "fleetwarm-aot", emptyDir: Object.spec.volumes.emptyDir{}}},
-            JSONPatch{op: "add", path: variables.at + "/volumeMounts/-", value: Object.spec.containers.volumeMounts{
-              name: "fleetwarm-aot", mountPath: "/var/cache/fleetwarm-aot"}},
-            JSONPatch{op: "add", path: "/spec/initContainers/-", value: Object.spec.initContainers{
-              name: "fleetwarm-aot",
-              command: ["/opt/fleetwarm-agent/fleetwarm", "prepare", "--aot", "/var/cache/fleetwarm-aot", "--fetch", "--"],
-              args: variables.arguments.map(word, word)}}
-          ] + (
-            ["image", "env", "volumeMounts"]
-            {{- range list "imagePullPolicy" "envFrom" "workingDir" "resources" "securityContext" }}
-            + (has(variables.container.{{ . }}) ? [{{ quote . }}] : [])
-            {{- end }}
-          ).map(field, JSONPatch{op: "copy", from: variables.at + "/" + field,
-            path: "/spec/initContainers/" + string(size(object.spec.initContainers)) + "/" + field})
 ---
 apiVersion: {{ $version }}
 kind: MutatingAdmissionPolicyBinding

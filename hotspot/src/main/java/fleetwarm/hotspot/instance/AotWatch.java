@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Follows the build of the AOT cache that this JVM has started from. So {@code revoke} counts the
  * JVM, which cannot give those classes up, and the next start no longer finds the file.
  */
-final class AotWatch extends Thread implements AutoCloseable {
+final class AotWatch extends Thread {
   private static final String STATE = "runs classes of this AOT cache until it is restarted";
 
   private final CarriedFile file;
@@ -59,8 +59,7 @@ final class AotWatch extends Thread implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
+  void close() {
     closed = true;
     BuildWatch opened = watch;
     if (opened != null) {

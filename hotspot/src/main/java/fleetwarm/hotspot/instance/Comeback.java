@@ -110,8 +110,13 @@ final class Comeback {
       started = transport;
       mayHaveCode = !options.seed;
       CachedJars aot = instance.aotCache;
-      try (AotWatch _ = aot == null ? null : AotWatch.begin(aot, options.cache, instance.log)) {
+      AotWatch watch = aot == null ? null : AotWatch.begin(aot, options.cache, instance.log);
+      try {
         work.run(monitor, limit);
+      } finally {
+        if (watch != null) {
+          watch.close();
+        }
       }
     } while (!instance.exiting
         && !options.seed
