@@ -43,7 +43,9 @@ def served_after_revoke(r, c, name, during_a_retire):
     r.heal()
     r.ready(*r.members)
     time.sleep(2)
-    return got > 0
+    done = r.admin("revoke", "--lift", name)
+    print(f"expected: it is lifted by its name once the nodes have met; got {(done.stdout + done.stderr).strip()}")
+    return got > 0 or "lifted the revocation" not in done.stdout
 
 
 def main():

@@ -211,7 +211,7 @@ def start_through(relay):
         return box, eventually(f"{box.name} serves", lambda: get(box, 8080, "/"))
 
     def metric(box, port, name):
-        found = re.search(rf"^fleetwarm_{name}(?:{{.*}})? (\S+)", get(box, port, "/metrics") or "", re.M)
+        found = re.search(rf"^fleetwarm_{name}(?:_total)?(?:{{.*}})? (\S+)", get(box, port, "/metrics") or "", re.M)
         return float(found[1]) if found else 0
 
     def has_published():

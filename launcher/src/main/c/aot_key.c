@@ -17,7 +17,7 @@ enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, LAYOUT_OPTIONS, LAYOUT, NAME
 
 const char *aot_cache_in(const char *folder) { return format("%s/fleetwarm.aot", folder); }
 
-static const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
+const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
 
 static struct stat facts_of(const char *path) {
   struct stat file;

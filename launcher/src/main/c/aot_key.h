@@ -13,6 +13,7 @@
 #include "jdk.h"
 
 const char *aot_cache_in(const char *folder);
+const char *aot_key_in(const char *folder);
 
 // These two give NULL if a file is not as it should be. "sources" are lines of AotSources.
 const char *sum_options(const Jdk *jdk, const JvmOptions *jvm);

@@ -361,7 +361,7 @@ public final class CacheClient implements AutoCloseable {
 
   /** Tells {@code revoke} that this instance runs none of the code that it has received. */
   public void reportRevoked() {
-    desk.warmth.setRevoked(true);
+    desk.warmth.noteDrop();
   }
 
   /** How often the build has been purged, as far as the receiver was told. */

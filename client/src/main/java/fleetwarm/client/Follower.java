@@ -167,7 +167,7 @@ final class Follower implements Runnable {
     }
     if (inbox.isRevoked()) {
       // A partial pack may lack the revocation too.
-      boolean isLifted = !answer.isRevoked() && !answer.isPartial() && inbox.lift(era);
+      boolean isLifted = !answer.isRevoked() && !answer.isPartial() && inbox.lift(era, desk.warmth);
       return isLifted ? startOver() : heedRevocation();
     }
     justBooted = position.length == 0;
@@ -203,7 +203,6 @@ final class Follower implements Runnable {
   }
 
   private int startOver() {
-    desk.warmth.setRevoked(false);
     position = Cursor.START.position();
     startsOver = true;
     emptyAnswers = 0;

@@ -131,7 +131,7 @@ final class Inbox {
     if (head.isRevoked() || isPurged) {
       era.incrementAndGet();
       if (!revoked) {
-        warmth.setRevoked(false);
+        warmth.awaitDrop(true);
       }
       synchronized (seen) {
         seen.clear();
@@ -145,9 +145,10 @@ final class Inbox {
   }
 
   /** Returns false if a revocation has been heard of since the answer was asked for. */
-  synchronized boolean lift(int askedInEra) {
+  synchronized boolean lift(int askedInEra, Warmth warmth) {
     boolean isCurrent = era.compareAndSet(askedInEra, askedInEra + 1);
     if (isCurrent) {
+      warmth.awaitDrop(false);
       revoked(false);
     }
     return isCurrent;

@@ -7,6 +7,7 @@ import fleetwarm.protocol.Phrase;
 /** The state that an instance's polls name, for {@code status}. Any thread may call it. */
 final class Warmth {
   private final Meters meters;
+  private boolean awaitsDrop;
   private volatile boolean revoked;
   private volatile String told = "";
   private volatile String byShare = "";
@@ -37,9 +38,15 @@ final class Warmth {
         && meters.received.get() + meters.left.get() + meters.saved.get() == 0;
   }
 
-  /** Takes whether the runtime has dropped its shared code, as its build is revoked. */
-  void setRevoked(boolean hasDropped) {
-    revoked = hasDropped;
+  /** Takes the beginning or the end of a revocation. */
+  synchronized void awaitDrop(boolean awaits) {
+    awaitsDrop = awaits;
+    revoked = false;
+  }
+
+  /** A drop that comes only after the lift says nothing, as code is coming again. */
+  synchronized void noteDrop() {
+    revoked = awaitsDrop;
   }
 
   boolean isRevoked() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.net.ServerSocket;
@@ -65,6 +66,24 @@ class RevokingTest {
       lift();
       follower.awaitRoutine("new0");
       assertThat(follower.isRevoked).isFalse();
+    }
+  }
+
+  @Test
+  void reportRevoked_onlyAfterTheLift_isNotToldToTheNodes() throws Exception {
+    try (TestInstance follower = new TestInstance(cluster).awaitBoot()) {
+      admin.revoke(build());
+      await("the revocation", () -> follower.isRevoked);
+      lift();
+      await("the lift", () -> !follower.isRevoked);
+      follower.client.reportRevoked();
+      follower.client.reportWarm();
+      await(
+          "a warm instance",
+          () ->
+              admin.census(cluster.addresses()).stream()
+                  .flatMap(census -> census.groups().stream())
+                  .anyMatch(group -> group.state().equals(Census.WARM)));
     }
   }
 

@@ -56,15 +56,15 @@ final class AotCarrier {
     }
   }
 
-  private CarriedFile copy() throws IOException {
-    return new CarriedFile(order.file("folder"), name, System.err);
+  private AotCopy copy() throws IOException {
+    return new AotCopy(order.file("folder"), name, System.err);
   }
 
   /** A cache of classes is the same for every cohort, and no name may come to mean it. */
   private CacheClient.Config config() throws IOException {
     try {
       CacheOptions cache = cacheOptions();
-      return new CacheClient.Config(cache.addresses(), cache.key(), CarriedFile.buildOf(name), "")
+      return new CacheClient.Config(cache.addresses(), cache.key(), AotCopy.buildOf(name), "")
           .through(cache.approach());
     } catch (UsageException e) {
       throw new IOException(e.getMessage(), e);

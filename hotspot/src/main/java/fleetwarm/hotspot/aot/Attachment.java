@@ -13,11 +13,11 @@ public final class Attachment {
 
   /** Returns the client that is saving it, or null if the cluster does not carry that cache. */
   public static @Nullable CacheClient begin(File folder, Config seeder) throws IOException {
-    String name = CarriedFile.nameIn(folder);
+    String name = AotCopy.nameIn(folder);
     if (name.isEmpty()) {
       return null;
     }
-    Hash cache = CarriedFile.buildOf(name);
+    Hash cache = AotCopy.buildOf(name);
     Config config = new Config(seeder.addresses(), seeder.key(), cache, "");
     CacheClient client = CacheClient.startWithoutReceiving(config.through(seeder.approach()));
     client.attachTo(seeder.fingerprint());

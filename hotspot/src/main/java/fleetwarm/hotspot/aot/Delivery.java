@@ -23,7 +23,7 @@ final class Delivery implements Receiver {
   private @Nullable String failure;
 
   /** Returns the sum that the file was published with. */
-  String fetch(CacheClient.Config config, Path file, CarriedFile copy)
+  String fetch(CacheClient.Config config, Path file, AotCopy copy)
       throws IOException, InterruptedException {
     Pieces.Whole found;
     try (CacheClient client = CacheClient.start(config, this)) {

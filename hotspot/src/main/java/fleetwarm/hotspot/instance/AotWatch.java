@@ -2,7 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.BuildWatch;
 import fleetwarm.client.CacheClient;
-import fleetwarm.hotspot.aot.CarriedFile;
+import fleetwarm.hotspot.aot.AotCopy;
 import fleetwarm.sharing.cli.CacheOptions;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class AotWatch extends Thread {
   private static final String STATE = "runs classes of this AOT cache until it is restarted";
 
-  private final CarriedFile file;
+  private final AotCopy file;
   private final CacheOptions cache;
   private volatile @Nullable BuildWatch watch;
   private volatile boolean closed;
 
-  private AotWatch(CarriedFile file, CacheOptions cache) {
+  private AotWatch(AotCopy file, CacheOptions cache) {
     super("fleetwarm-aot");
     setDaemon(true);
     this.file = file;
@@ -29,7 +29,7 @@ final class AotWatch extends Thread {
 
   /** Returns null if the cluster does not carry that cache. */
   static @Nullable AotWatch begin(CachedJars used, CacheOptions cache, PrintStream log) {
-    CarriedFile file = CarriedFile.of(used.folder, used.key, log);
+    AotCopy file = AotCopy.of(used.folder, used.key, log);
     if (file == null) {
       return null;
     }

@@ -77,7 +77,7 @@ final class RevokeCommand implements Callable<Integer> {
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = purge ? Survey.ofAll(admin) : Survey.ofMajority(admin.statusInAHurry());
-      List<Build> builds = buildsIn(survey);
+      List<Build> builds = buildsIn(lift ? survey : survey.byMajority());
       if (lift) {
         builds.forEach(build -> Survey.checkMeansAll(wanted, build, "lift"));
         if (purge) {

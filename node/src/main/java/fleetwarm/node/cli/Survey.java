@@ -3,6 +3,7 @@ package fleetwarm.node.cli;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheAdmin.NodeAnswer;
+import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -12,21 +13,36 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
-/** What the nodes said of themselves, taken together. */
-record Survey(List<NodeAnswer> answers) {
+/**
+ * What the nodes said of themselves, taken together.
+ *
+ * @param goesByMajority whether a build is in the epoch in which a majority still serves it, though
+ *     another member has retired it
+ */
+record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
   static final String NOT_SERVING = "no node is ready and in touch with a majority";
   static final String BUILD_HELP = "A build's name, or 8 or more digits of its fingerprint.";
 
   /** An instance says only once that it names a minority, and may have been mended since. */
   private static final long MINORITY_SHOWN_MS = Duration.ofHours(24).toMillis();
+
+  Survey(List<NodeAnswer> answers) {
+    this(answers, false);
+  }
+
+  Survey byMajority() {
+    return new Survey(answers, true);
+  }
 
   /** A survey that has seen everything that is saved, pins among it. */
   static Survey ofMajority(CacheAdmin admin) throws IOException, InterruptedException {
@@ -128,8 +144,12 @@ record Survey(List<NodeAnswer> answers) {
    */
   List<Build> builds() {
     Map<Hash, Build> builds = new HashMap<>();
+    Map<Hash, Long> served = goesByMajority ? epochsOfAMajority() : Map.of();
     for (NodeStatus status : NodeStatus.ofOneCluster(statuses())) {
-      status.builds().forEach(build -> builds.merge(build.fingerprint(), build, Build::and));
+      status.builds().stream()
+          .filter(
+              build -> build.epoch() <= served.getOrDefault(build.fingerprint(), Long.MAX_VALUE))
+          .forEach(build -> builds.merge(build.fingerprint(), build, Build::and));
     }
     return builds.values().stream()
         .sorted(
@@ -138,6 +158,22 @@ record Survey(List<NodeAnswer> answers) {
                 .reversed()
                 .thenComparing(Build::fingerprint))
         .toList();
+  }
+
+  private Map<Hash, Long> epochsOfAMajority() {
+    Map<BuildId, Set<Integer>> holders = new HashMap<>();
+    Map<Hash, Long> epochs = new HashMap<>();
+    for (NodeStatus status : NodeStatus.ofOneCluster(statuses())) {
+      for (Build build : status.builds()) {
+        Set<Integer> members =
+            holders.computeIfAbsent(
+                new BuildId(build.fingerprint(), build.epoch()), first -> new HashSet<>());
+        if (members.add(status.member().index()) && members.size() >= status.member().majority()) {
+          epochs.put(build.fingerprint(), build.epoch());
+        }
+      }
+    }
+    return epochs;
   }
 
   List<Build> named(String name) {

@@ -1,11 +1,16 @@
 package fleetwarm.node.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Latches;
+import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request.Publish;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +57,20 @@ final class LateRevocations {
         Math.max(
             admitted.getOrDefault(build, 0L),
             Latches.highest(store.shelf(), build, Note.Kind.REVOKED));
-    return number % 2 == 1 ? List.of(new Note(Note.Kind.REVOKED, "", number)) : List.of();
+    if (number % 2 == 0) {
+      return List.of();
+    }
+    List<Note> notes = new ArrayList<>(List.of(new Note(Note.Kind.REVOKED, "", number)));
+    // The operator lifts it by the name under which it was revoked.
+    Shelf shelf = store.shelf();
+    for (Listing listing : shelf.listings(build, Note.Kind.NAME.routine())) {
+      Entry entry = shelf.entry(build, listing.name());
+      byte[] text = entry == null ? null : shelf.chunk(build, entry.code());
+      if (text != null) {
+        notes.add(new Note(Note.Kind.NAME, new String(text, UTF_8), listing.hotness()));
+      }
+    }
+    return notes;
   }
 
   private boolean hasVotedToRetire(BuildId build) {
