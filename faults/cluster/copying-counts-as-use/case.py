@@ -1,3 +1,5 @@
+import shutil
+import signal
 import time
 
 from rig import Clients, Rig, case, could_not_run, fingerprint
@@ -13,7 +15,8 @@ def main():
 
     if not listed():
         could_not_run("the control, with no node replaced, does not list the build")
-    r.wipe(2)
+    r.kill(2, how=signal.SIGTERM)  # After a crash nobody could tell what it had seen: see last-use-is-lost.
+    shutil.rmtree(r.data(2))
     r.restart(2)
     print("control: listed as unused for 30 s\nafter a node was replaced: expected listed True, got", still := listed())
     return not still

@@ -285,7 +285,7 @@ final class FakeNode implements AutoCloseable {
     } else if (request instanceof Request.FetchName fetch) {
       return found(entries.stream().filter(entry -> entry.name().equals(fetch.name())));
     } else if (request instanceof Request.Status) {
-      return new NodeStatus(member, true, true, "ready", 0, 0, List.of(), builds);
+      return new NodeStatus(member, true, true, "ready", 0, 0, List.of(), builds, 0);
     } else if (request instanceof Request.Retire retire) {
       epoch += retire.step() == Request.Retire.Step.VOTE && retire.epoch() == epoch ? 1 : 0;
       var build = new NodeStatus.Build(retire.fingerprint(), epoch, 0, 0, 0, 0, BuildNotes.NONE);

@@ -21,6 +21,7 @@ public final class Incoming {
 
   private static final int FIRST_REVISION_WITH_SENDERS = 2;
   private static final int FIRST_REVISION_WITH_PAGES = 2;
+  private static final int FIRST_REVISION_WITH_GAPS = 2;
 
   private static final int FIRST_REVISION_WITH_PURGES = 2;
 
@@ -153,6 +154,9 @@ public final class Incoming {
       return new Answer.Acknowledged(ack.member(), ack.epoch());
     } else if (isOfFirstRevision()) {
       return answer.forFirstRevision();
+    } else if (answer instanceof NodeStatus status
+        && Sealer.revision(body) < FIRST_REVISION_WITH_GAPS) {
+      return status.withoutGap();
     }
     return answer instanceof Answer.Segments head ? head.after(0) : answer;
   }

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
  *
  * @param confirmed whether it is ready and has ruled out that its disk is an old one
  * @param state in words, such as what the node is waiting for
+ * @param lastGapEpochMs a use of any build up to then may have been lost with a member's disk; 0 if
+ *     the node knows of no such loss
  */
 public record NodeStatus(
     Member member,
@@ -23,7 +25,8 @@ public record NodeStatus(
     long diskBytes,
     int followers,
     List<Peer> peers,
-    List<Build> builds)
+    List<Build> builds,
+    long lastGapEpochMs)
     implements Answer {
   /** Joins a state to the reason why the node or a build has no room. */
   public static final String FULL = ", but full: ";
@@ -130,7 +133,12 @@ public record NodeStatus(
   }
 
   public NodeStatus with(List<Build> others) {
-    return new NodeStatus(member, ready, confirmed, state, diskBytes, followers, peers, others);
+    return new NodeStatus(
+        member, ready, confirmed, state, diskBytes, followers, peers, others, lastGapEpochMs);
+  }
+
+  NodeStatus withoutGap() {
+    return new NodeStatus(member, ready, confirmed, state, diskBytes, followers, peers, builds, 0);
   }
 
   /** How many distinct members have answered so. */
@@ -140,27 +148,27 @@ public record NodeStatus(
 
   @Override
   public NodeStatus forFirstRevision() {
-    return with(OldestNotes.of(builds));
+    return with(OldestNotes.of(builds)).withoutGap();
   }
 
   static NodeStatus read(ByteReader in) {
-    NodeStatus status =
-        new NodeStatus(
-            Member.read(in),
-            Fields.readFlag(in),
-            Fields.readFlag(in),
-            in.string(),
-            in.unsigned(),
-            Fields.readInt(in),
-            new ArrayList<>(),
-            new ArrayList<>());
+    Member member = Member.read(in);
+    boolean ready = Fields.readFlag(in);
+    boolean confirmed = Fields.readFlag(in);
+    String state = in.string();
+    long diskBytes = in.unsigned();
+    int followers = Fields.readInt(in);
+    List<Peer> peers = new ArrayList<>();
     for (int left = in.below(Byte.MAX_VALUE); left > 0; left--) {
-      status.peers.add(new Peer(in.string(), Fields.readFlag(in), in.signed()));
+      peers.add(new Peer(in.string(), Fields.readFlag(in), in.signed()));
     }
+    List<Build> builds = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
-      status.builds.add(Build.read(in));
+      builds.add(Build.read(in));
     }
-    return status;
+    long gapMs = in.remaining() == 0 ? 0 : in.unsigned();
+    return new NodeStatus(
+        member, ready, confirmed, state, diskBytes, followers, peers, builds, gapMs);
   }
 
   @Override
@@ -176,6 +184,9 @@ public record NodeStatus(
     out.unsigned(builds.size());
     for (Build build : builds) {
       build.write(out);
+    }
+    if (lastGapEpochMs != 0) {
+      out.unsigned(lastGapEpochMs);
     }
   }
 }

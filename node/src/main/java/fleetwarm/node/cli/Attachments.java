@@ -29,9 +29,9 @@ final class Attachments {
   }
 
   /** Those whose builds were gone already, and that have long been unused. */
-  static List<Build> orphans(List<Build> builds, long nowMs) {
+  static List<Build> orphans(List<Build> builds, long gapMs, long nowMs) {
     return serveNone(builds, List.of()).stream()
-        .filter(each -> nowMs - each.lastUsedEpochMs() >= ORPHAN_MS)
+        .filter(each -> nowMs - Math.max(each.lastUsedEpochMs(), gapMs) >= ORPHAN_MS)
         .toList();
   }
 

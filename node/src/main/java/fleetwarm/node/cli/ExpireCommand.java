@@ -45,6 +45,8 @@ final class ExpireCommand implements Callable<Integer> {
           "A line for each service: that of a key, or a build's name without its version.")
   Path file = Path.of("");
 
+  @Mixin LostUses lostUses = new LostUses();
+
   @Option(names = "--dry-run", description = "Only list what would be retired.")
   boolean dryRun;
 
@@ -64,8 +66,9 @@ final class ExpireCommand implements Callable<Integer> {
               ? List.of()
               : policy.unknownAmong(builds);
       Policy applied = unknown.isEmpty() ? policy : policy.withoutLineForOthers();
+      Expiry expiry = new Expiry(applied, running(admin, survey), System.currentTimeMillis());
       List<Build> chosen =
-          new Expiry(applied, running(admin, survey), System.currentTimeMillis()).choose(builds);
+          lostUses.choose(survey, gapMs -> expiry.choose(builds, gapMs), command.getErr());
       unknown.forEach(
           service ->
               command

@@ -9,10 +9,10 @@ import java.util.Set;
 
 /** Applies a policy. Whatever that says, a build stays if it is pinned, running or the newest. */
 record Expiry(Policy policy, Set<Hash> running, long nowMs) {
-  /** Takes all builds, the last used first. */
-  List<Build> choose(List<Build> builds) {
+  /** Takes all builds, the last used first. Any of them may have been used up to the gap. */
+  List<Build> choose(List<Build> builds, long gapMs) {
     Set<Hash> newest = Newest.among(builds);
-    Lineages lineages = new Lineages(/* isOneService= */ false);
+    Lineages lineages = new Lineages(/* isOneService= */ false, gapMs);
     List<Build> chosen =
         new ArrayList<>(
             Culling.choose(
@@ -22,9 +22,10 @@ record Expiry(Policy policy, Set<Hash> running, long nowMs) {
                   return !lineages.keeps(build, rule.keepLast())
                       && !newest.contains(build.fingerprint())
                       && !running.contains(build.fingerprint())
-                      && nowMs - build.lastUsedEpochMs() >= rule.unusedFor().toMillis();
+                      && nowMs - Math.max(build.lastUsedEpochMs(), gapMs)
+                          >= rule.unusedFor().toMillis();
                 }));
-    Attachments.orphans(builds, nowMs).stream()
+    Attachments.orphans(builds, gapMs, nowMs).stream()
         .filter(each -> each.notes().attachedTo().stream().noneMatch(running::contains))
         .filter(each -> each.service().isEmpty() || !policy.ruleFor(each).equals(Policy.Rule.NEVER))
         .forEach(chosen::add);

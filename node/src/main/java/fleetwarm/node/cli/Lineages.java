@@ -20,6 +20,7 @@ final class Lineages {
   private record Lineage(String owner, String program, String stem) {}
 
   private final boolean isOneService;
+  private final long lastGapEpochMs;
 
   private final Map<Lineage, List<Build>> kept = new HashMap<>();
 
@@ -27,6 +28,12 @@ final class Lineages {
 
   /** {@code isOneService} is the operator's word for the builds that do not say whose they are. */
   Lineages(boolean isOneService) {
+    this(isOneService, 0);
+  }
+
+  /** A build last used before the gap takes no place, as any other may have been used later. */
+  Lineages(boolean isOneService, long lastGapEpochMs) {
+    this.lastGapEpochMs = lastGapEpochMs;
     this.isOneService = isOneService;
   }
 
@@ -67,6 +74,8 @@ final class Lineages {
     String owner = Scope.ownerOf(build.fingerprint());
     if (build.entries() == 0) {
       return seenByOwner.getOrDefault(owner, 0) < places;
+    } else if (build.lastSeenInUseEpochMs() < lastGapEpochMs) {
+      return wouldKeep(build, places);
     }
     seenByOwner.merge(owner, 1, Integer::sum);
     boolean isKept = wouldKeep(build, places);

@@ -62,6 +62,8 @@ final class RetireCommand implements Callable<Integer> {
           "For --keep-last: builds that have no service's key, and no name but a version, are of one service if they have one main class. Otherwise they are kept.")
   boolean isOneService;
 
+  @Mixin LostUses lostUses = new LostUses();
+
   @Option(names = "--dry-run", description = "Only list what would be retired.")
   boolean dryRun;
 
@@ -128,13 +130,18 @@ final class RetireCommand implements Callable<Integer> {
     if (places() > 0 && !isOneService) {
       Lineages.warnOfUnknown(builds, ", or add --one-service", command.getErr());
     }
-    Lineages lineages = new Lineages(isOneService);
-    Predicate<Build> isUnused = build -> build.lastUsedEpochMs() <= cutoffMs;
+    return lostUses.choose(survey, gapMs -> choose(builds, cutoffMs, gapMs), command.getErr());
+  }
+
+  private List<Build> choose(List<Build> builds, long cutoffMs, long gapMs) {
+    Lineages lineages = new Lineages(isOneService, gapMs);
+    Predicate<Build> isUnused = build -> Math.max(build.lastUsedEpochMs(), gapMs) <= cutoffMs;
     return Stream.concat(
             Culling.choose(
                 builds, build -> !lineages.keeps(build, places()) && isUnused.test(build))
                 .stream(),
-            Attachments.orphans(builds, System.currentTimeMillis()).stream().filter(isUnused))
+            Attachments.orphans(builds, gapMs, System.currentTimeMillis()).stream()
+                .filter(isUnused))
         .toList();
   }
 }

@@ -100,6 +100,14 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
     return NodeStatus.ofOneCluster(statuses()).get(0).member().cluster();
   }
 
+  /** See {@link NodeStatus#lastGapEpochMs}. */
+  long lastGapEpochMs() {
+    return NodeStatus.ofOneCluster(statuses()).stream()
+        .mapToLong(NodeStatus::lastGapEpochMs)
+        .max()
+        .orElse(0);
+  }
+
   List<Address> answering() {
     return answers.stream().filter(each -> each.status() != null).map(NodeAnswer::address).toList();
   }

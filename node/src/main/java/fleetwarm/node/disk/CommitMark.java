@@ -2,6 +2,7 @@ package fleetwarm.node.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,6 +54,34 @@ final class CommitMark implements AutoCloseable {
     file = new MarkFile(store.resolve(FILE));
     twin = new MarkFile(store.resolve(TWIN));
     note();
+  }
+
+  /**
+   * Gives a twin to a store that a release without twins left before its first commit. Only the
+   * options with which it was opened tell that from a store whose log and marks are all spoilt, so
+   * call this before it is opened again.
+   */
+  static void adoptUnwritten(Path store) throws IOException {
+    if (Files.exists(store.resolve(TWIN)) || !Files.exists(store.resolve(FILE))) {
+      return;
+    }
+    boolean isOld = false;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(store)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (name.matches(FILE + "|.*[.](log|sst)") && Files.size(file) > 0) {
+          return;
+        } else if (name.matches("OPTIONS-[0-9]+")) {
+          if (!Tuning.appendedToManifests(Damage.readHint(file))) {
+            return;
+          }
+          isOld = true;
+        }
+      }
+    }
+    if (isOld) {
+      MarkFile.createWhole(store.resolve(TWIN), 0);
+    }
   }
 
   /** Makes the files anew that have been deleted, cut or replaced. Returns whether any was. */

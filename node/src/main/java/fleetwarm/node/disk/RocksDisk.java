@@ -146,6 +146,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       folder.replaceLostStore();
       log.accept("the store has been deleted from " + folder.store());
     }
+    CommitMark.adoptUnwritten(folder.store());
     try {
       return open(options, scrubMs);
     } catch (RocksDBException e) {

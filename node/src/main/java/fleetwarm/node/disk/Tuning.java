@@ -1,5 +1,7 @@
 package fleetwarm.node.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -71,6 +73,13 @@ final class Tuning implements AutoCloseable {
         ColumnFamilyOptions family = new ColumnFamilyOptions()) {
       return new Options(db, family);
     }
+  }
+
+  /** Whether this file of options is of a release from before that, which also wrote no twin. */
+  static boolean appendedToManifests(byte[] options) {
+    return new String(options, ISO_8859_1)
+        .lines()
+        .anyMatch(line -> line.matches(" *max_manifest_file_size=[0-9]{2,}"));
   }
 
   /**

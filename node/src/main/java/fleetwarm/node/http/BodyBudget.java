@@ -39,6 +39,7 @@ final class BodyBudget {
     private int bytes;
     private int wholeBytes;
     private long sinceMs;
+    private long parts;
     private long lastPartMs;
 
     /** {@code hangUp} must only ask for the connection to be closed. */
@@ -54,17 +55,25 @@ final class BodyBudget {
         if (wanted > bytes && !displaceDownTo(most, isSmall)) {
           return false;
         }
-        int part = Math.max(1, ofBodyBytes / PARTS);
-        if (wanted / part != bytes / part) {
-          lastPartMs = clockMs.getAsLong();
-        }
         taken += wanted - bytes;
         bytes = wanted;
         wholeBytes = ofBodyBytes;
         if (onTheWire.add(this)) {
           sinceMs = clockMs.getAsLong();
+          parts = 0;
         }
         return true;
+      }
+    }
+
+    /** So much of the body has arrived. What it holds grows only in leaps. */
+    void moved(long soFar) {
+      synchronized (BodyBudget.this) {
+        long now = soFar / Math.max(1, wholeBytes / PARTS);
+        if (now != parts) {
+          parts = now;
+          lastPartMs = clockMs.getAsLong();
+        }
       }
     }
 

@@ -162,6 +162,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     }
     bytes.readBytes(body, received, needed - received);
     received = needed;
+    room.moved(received);
   }
 
   private void refuse(HttpResponseStatus status, String why) {

@@ -17,6 +17,7 @@ import fleetwarm.protocol.Request.Members.Move;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Seating;
 import fleetwarm.protocol.Sender;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,8 +98,22 @@ public final class Replica {
   }
 
   /** From now on, tells the peers of these uses, and adds theirs. */
-  public void share(Uses uses) {
-    gossip = new Gossip(uses, self, rounds.peers(), host);
+  public void share(Uses uses, InstantSource wallClock) {
+    gossip = new Gossip(uses, new Gaps(self, store, host, wallClock), self, rounds.peers(), host);
+  }
+
+  /** See {@link NodeStatus#lastGapEpochMs}. */
+  public long lastGapEpochMs() {
+    return gossip == null ? 0 : gossip.lastGapEpochMs();
+  }
+
+  /** Call before a stop. Runs the action once the peers in touch have this node's uses. */
+  public void handOver(Runnable then) {
+    if (gossip == null) {
+      then.run();
+    } else {
+      gossip.handOver(then);
+    }
   }
 
   public void tick() {
@@ -164,12 +179,12 @@ public final class Replica {
     if (peer != null && self.register().isUnheardOf(caller)) {
       host.network().lookUpAgain(peer.seat);
     }
-    if (gossip != null && request.body() instanceof PeerMessage.TellUses told) {
-      gossip.hear(told);
-    }
+    PeerMessage.Body reply = gossip == null ? null : gossip.hear(request.body());
     return new PeerMessage(
         self.greeting(peer == null ? List.of() : peer.sightings()),
-        LogServer.answer(request.body(), store.shelf(), self.identity().runs()));
+        reply != null
+            ? reply
+            : LogServer.answer(request.body(), store.shelf(), self.identity().runs()));
   }
 
   public void publish(Request.Publish publish, Consumer<Answer> reply) {

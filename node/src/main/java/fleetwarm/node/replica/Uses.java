@@ -12,4 +12,7 @@ public interface Uses {
 
   /** Keeps the use unless it knows of a later one. */
   void hear(LastUse use);
+
+  /** Writes down what has changed. */
+  void save();
 }

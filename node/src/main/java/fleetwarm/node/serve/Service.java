@@ -85,7 +85,7 @@ public final class Service {
     elections = new Elections(shop, revocations, readings, notes);
     forebears = new Forebears(shop.shelf(), notes);
     warmUp = new WarmUp(shop, usage, channels);
-    shop.replica().withReplica(replica -> replica.share(usage));
+    shop.replica().withReplica(replica -> replica.share(usage, wallClock));
   }
 
   /** Call every {@link #BEAT_MS}, from one thread. */
@@ -445,7 +445,8 @@ public final class Service {
               Member member = replica.member();
               Standing now = replica.standing();
               List<NodeStatus.Peer> peers = replica.peers();
-              then.accept(() -> status(member, now, peers, scope, choice));
+              long gapMs = replica.lastGapEpochMs();
+              then.accept(() -> status(member, now, peers, gapMs, scope, choice));
             });
   }
 
@@ -453,6 +454,7 @@ public final class Service {
       Member member,
       Standing now,
       List<NodeStatus.Peer> peers,
+      long lastGapEpochMs,
       Scope scope,
       Function<List<Holding>, NoteReader.Selection> choice) {
     List<Holding> held =
@@ -477,7 +479,8 @@ public final class Service {
         held.stream().mapToLong(Holding::bytes).sum(),
         channels.followers(),
         peers,
-        builds);
+        builds,
+        lastGapEpochMs);
   }
 
   private NodeStatus.Build status(Holding build) {

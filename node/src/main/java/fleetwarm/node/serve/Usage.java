@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * When each build was last used, here and at any node, and by which cohorts. This is the only use
- * of the wall clock in a node, and only operators act on it. Any thread may call.
+ * When each build was last used, here and at any node, and by which cohorts. The times are the wall
+ * clock's, so only operators act on them. Any thread may call.
  */
 final class Usage implements Uses {
   private static final String NOTE = "usage";
@@ -133,7 +133,8 @@ final class Usage implements Uses {
   }
 
   /** Writes down what changed, and forgets the builds that are empty. */
-  synchronized void save() {
+  @Override
+  public synchronized void save() {
     uses.keySet()
         .removeIf(
             build -> shop.shelf().build(build.fingerprint()).bytes() == 0 || shop.isRetired(build));

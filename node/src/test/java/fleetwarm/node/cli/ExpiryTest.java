@@ -28,6 +28,20 @@ class ExpiryTest {
   private final FleetKey fleet = FleetKey.generate();
   private final List<Build> builds = new ArrayList<>();
   private final Set<Hash> running = new HashSet<>();
+  private long gapMs;
+
+  @Test
+  void choose_usesMayBeLost_countsTimeAndPlacesFromThen() throws IOException {
+    for (int age = 10; age <= 40; age += 10) {
+      add("pay", age, age, "p" + age);
+    }
+    gapMs = NOW_MS - 15 * DAY_MS;
+    assertThat(expired("pay unused-for 16d")).isEmpty();
+    assertThat(expired("pay unused-for 14d")).containsExactly("p20", "p30", "p40");
+    assertThat(expired("pay unused-for 14d keep-last 2")).isEmpty();
+    gapMs = NOW_MS - 25 * DAY_MS;
+    assertThat(expired("pay unused-for 14d keep-last 2")).containsExactly("p30", "p40");
+  }
 
   @Test
   void choose_eachService_followsItsOwnLine() throws IOException {
@@ -128,7 +142,7 @@ class ExpiryTest {
   private List<String> expired(String text) throws IOException {
     Policy policy = Policy.read(Files.writeString(folder.resolve("policy"), text));
     return new Expiry(policy, running, NOW_MS)
-        .choose(builds).stream()
+        .choose(builds, gapMs).stream()
             .map(
                 build ->
                     build.notes().names().stream()

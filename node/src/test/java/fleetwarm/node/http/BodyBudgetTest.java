@@ -33,9 +33,10 @@ class BodyBudgetTest {
   private void fillWithLateBodiesThatGain(int bytes) {
     int held = 12 * MIB - 1;
     List<BodyBudget.Share> shares = Stream.generate(this::share).limit(4).toList();
-    assertThat(shares).allMatch(share -> share.tryHold(held - bytes, WHOLE));
-    nowMs += Deadline.usualMs(WHOLE) + 1;
     assertThat(shares).allMatch(share -> share.tryHold(held, WHOLE));
+    shares.forEach(share -> share.moved(held - bytes));
+    nowMs += Deadline.usualMs(WHOLE) + 1;
+    shares.forEach(share -> share.moved(held));
   }
 
   private BodyBudget.Share share() {
