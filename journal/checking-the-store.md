@@ -55,7 +55,7 @@ The second opening costs a start its syncs again. With syncs of 13 s, `faults/di
 
 ## What is left
 
-- Damage inside a table that keeps its size is found by the next read of that block, or by the scrubber after a start. Reading every table for each commit is not possible.
+- Damage inside a table that keeps its size is found by the next read of that block, or by the scrubber, and [is mended](mending-tables.md) if it is small. Reading every table for each commit is not possible.
 
 ## Wrong guesses
 

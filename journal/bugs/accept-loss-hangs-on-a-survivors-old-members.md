@@ -1,21 +1,13 @@
-# accept-loss-hangs-on-a-survivors-old-members (open)
+# Added members never came back after an accepted loss
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** If the only surviving disk missed a change of members, --accept-loss never makes the nodes ready.
+**Showed as.** Three nodes grew to five while one was down, and the other four then lost their disks. With `--accept-loss`, only the three founders became ready.
 
-Class: H (lost availability)
+**Cause.** No disk recorded the change any more, and `--peers` alone adds no member.
 
-Takes: a fault
+**Fix.** A node that has just accepted the loss of a majority does what `members add` would, for the names in its `--peers` that the roster neither has nor has removed. It tries for ten minutes. Taking the new list at once was not built, as it would bypass the ballots that keep two rosters apart.
 
-Promise: O17: with `--accept-loss`, nodes become ready once all members answer and they have copied what is left. O20: the remedy for `other --peers` works.
+**Cost.** Such a node also adds a listed node that was never a member, if that runs on an empty folder. A survivor that missed a *removal* still waits for the removed member, since nothing says that this has no entries. docs/repairs.md has the step for that.
 
-Shows: three nodes grow to five while one is down, and the other four then lose their disks. All five start with the same new `--peers`, the four with `--accept-loss`. Only the three founders become ready. The other two wait until `members add` is run again. If the survivor was up during the change, all are ready in seconds.
-
-Cause: no disk records the change any more, and `--peers` alone adds no member.
-
-Same mistake: by reading, a survivor in a later generation that missed the removal of a dead member. The empty nodes adopt its roster, and wait for that member.
-
-**Fix.** None yet.
-
-**Test.** `faults/cluster/accept-loss-hangs-on-a-survivors-old-members`, which is expected to fail.
+**Test.** `faults/cluster/accept-loss-hangs-on-a-survivors-old-members`, which failed without the fix.

@@ -1,21 +1,13 @@
-# old-store-without-a-commit-counts-as-damaged (open)
+# An old store without a commit counted as damaged
 
-**Found by** a model.
+**Found by** a model that reviewed the fixes.
 
-**Shows as.** A store of e0f0cbc that ended before its first commit counts as damaged after the upgrade, so its new cluster never forms.
+**Showed as.** A node of e0f0cbc was killed in its very first start. After the upgrade it set its empty store aside, and the cluster never formed.
 
-Class: H, with no data at stake. Emptying the folder, or `--accept-loss`, ends it.
+**Cause.** Releases up to ad5bf258 leave an empty `last-commit` and no twin. That also is what remains of a later store whose log and marks are all spoilt.
 
-Takes: a kill of a node of d6c36f9, e0f0cbc or ad5bf258 in its very first start, and then an upgrade. New since 5a990681.
+**Fix.** RocksDB's files of options show which release opened the store. One that only such a release has opened, and that has no byte in any log, table or mark, gets its twin before it is checked.
 
-Promise: O18 (data folders open unchanged) and O1.
+**Cost.** None.
 
-Shows: the node sets its empty store aside and says `waiting for an operator`, and the cluster does not form.
-
-Cause: for a store with no commit, `CommitMark.noted` takes `last-commit` as proof that there was a twin. Those releases wrote none.
-
-Tried: telling the two apart by the file's content. Those releases left it empty, so the folder is the same as one of today's whose log and marks were all emptied or deleted.
-
-**Fix.** None yet.
-
-**Test.** `faults/disk/old-store-without-a-commit-counts-as-damaged`, which is expected to fail.
+**Test.** `faults/disk/old-store-without-a-commit-counts-as-damaged`, which failed without the fix.

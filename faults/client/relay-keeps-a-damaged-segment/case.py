@@ -39,21 +39,25 @@ def link(port, flips):
 
 
 def spoilt_starts(port, flips):
+    """Of four starts, whether each met damage. One that leaves a late relay shows nothing, and is repeated."""
     relay = f"127.0.0.1:{port + 1}"
     r.spawn(f"relay{port}", "relay", "--listen", relay, "--cache", link(port, flips))
     if not until(lambda: "ready" in r.log(f"relay{port}"), 30):
         broken("the relay did not start")
     source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "Boot.java")
     spoilt = []
-    for _ in range(4):
+    for _ in range(20):
         status, said = r.run(
             "-cp", HOME + "/lib/tools/*", source, relay, launcher=os.environ["JAVA_HOME"] + "/bin/java"
         )
         if status:
             broken(said)
         print("  " + said.replace("\n", "; "))
-        spoilt.append("as the relay" in said and not any(late in said for late in ("slow", "in time", "timed out")))
-    return spoilt
+        if not any(late in said for late in ("slow", "in time", "timed out")):
+            spoilt.append("as the relay" in said)
+        if len(spoilt) == 4:
+            return spoilt
+    return broken("the relay is always late")
 
 
 print("expected: one damaged download costs no more than the first start its relay")
@@ -62,4 +66,6 @@ if any(spoilt_starts(NODE + 1, 0)):
     broken("the control failed")
 print("got, after one bit was changed once:")
 first, *later = spoilt_starts(NODE + 3, 1)
+if not first:
+    broken("the first start did not meet the damage")
 sys.exit(1 if any(later) else 0)

@@ -2,17 +2,17 @@ import contextlib
 import subprocess
 
 from rig import case
-from rot import entries, filled_cluster, flip
+from rot import entries, filled_cluster, ruin
 
 
 def main():
     r, _ = filled_cluster()
     for slot in 0, 1:
-        flip(r, slot)
+        ruin(r, slot)
         with contextlib.suppress(subprocess.TimeoutExpired):
             r.nodes[slot].wait(30)
         statuses = [r.nodes[each].poll() for each in r.members]
-        print(f"one bit on node {slot}: expected that it alone exits, with 1; got {statuses}")
+        print(f"two bits on node {slot}: expected that it alone exits, with 1; got {statuses}")
         if statuses != [1 if each == slot else None for each in r.members]:
             return True
         r.restart(slot)

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import Clients, Rig, case, could_not_run, fingerprint
-from rot import flip
+from rot import ruin
 
 
 def resize(r, size):
@@ -47,10 +47,10 @@ def keeps_up(title, is_filled):
     time.sleep(8)
     megabytes = sum(table.stat().st_size for table in tables(r)) // 10**6
     print(f"{title}: expected at most 26 MB of tables after both retires; got {megabytes}, with {r.free_mb(0)} free")
-    flip(r, 0)
+    ruin(r, 0)
     with contextlib.suppress(subprocess.TimeoutExpired):
         r.nodes[0].wait(25)
-    print(f"  expected exit 1 after a changed bit; got {r.nodes[0].poll()}, and /ready {r.get(0, '/ready')[0]}")
+    print(f"  expected exit 1 after two changed bits; got {r.nodes[0].poll()}, and /ready {r.get(0, '/ready')[0]}")
     is_right = megabytes <= 26 and r.nodes[0].poll() == 1
     c.close(), r.kill(0)
     return is_right

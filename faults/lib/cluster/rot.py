@@ -2,6 +2,7 @@
 import contextlib
 import json
 import shutil
+import signal
 import subprocess
 import time
 
@@ -38,6 +39,15 @@ def flip(r, slot):
     """On each node in another entry of the old build."""
     table = largest(r, slot, "*.sst")
     flip_at(table, int(table.stat().st_size * (0.3 + 0.4 * slot)))
+
+
+def ruin(r, slot):
+    """Two bits in pages that share their parity, so that the node cannot mend the table."""
+    table = largest(r, slot, "*.sst")
+    r.send(signal.SIGSTOP, slot)
+    for at in 0, 64 << 10:
+        flip_at(table, table.stat().st_size // 3 + at)
+    r.send(signal.SIGCONT, slot)
 
 
 def entries(r):

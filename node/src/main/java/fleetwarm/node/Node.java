@@ -1,6 +1,5 @@
 package fleetwarm.node;
 
-import java.util.concurrent.CountDownLatch;
 import fleetwarm.node.disk.Descriptors;
 import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.disk.RocksDisk;
@@ -25,6 +24,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable RocksDisk disk;
   private @Nullable Spool spool;
   private @Nullable Channel listener;
+  private boolean isRegrowing;
   private @Nullable ReplicaThread replicaThread;
   private volatile Standing standing = Standing.FORMING;
   private long complainAtMs = nowMs() + PATIENCE_MS;
@@ -113,6 +114,10 @@ public final class Node implements AutoCloseable {
         Replica.TICK_MS,
         () -> {
           tick(replica);
+          if (!isRegrowing && replica.hasAcceptedLoss()) {
+            isRegrowing = true;
+            threads.errands.execute(new Regrowth(settings, () -> replica.sender().roster(), log));
+          }
           store.whenDurable(room.steps.begin(Steps.Step.COMMIT));
         });
     threads.every(

@@ -39,6 +39,7 @@ final class Threads {
   private final ExecutorService bulkPool = pool("bulk", POOL_SIZE);
   private final ExecutorService pressPool = pool("press", POOL_SIZE);
   private final ExecutorService lookupPool = pool("lookup", Members.MAX_COUNT);
+  private final ExecutorService errandPool = pool("errand", 1);
   private final ScheduledExecutorService timer = scheduler("timer");
   private final ScheduledExecutorService watchdog = scheduler("watchdog");
   private volatile boolean stopped;
@@ -48,6 +49,9 @@ final class Threads {
   final Executor bulk = guarded(bulkPool);
   final Executor presses = guarded(pressPool);
   final Executor lookups = guarded(lookupPool);
+
+  /** For work that calls the cluster as a tool would. A stop interrupts it. */
+  final Executor errands = guarded(errandPool);
 
   private static EventLoopGroup loops(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
@@ -109,6 +113,7 @@ final class Threads {
   boolean stop() throws InterruptedException {
     stopped = true;
     lookupPool.shutdown();
+    errandPool.shutdownNow();
     boolean ended = true;
     for (EventLoopGroup loops : List.of(serverLoops, peerLoop)) {
       ended &= loops.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS).await(STOP_TIMEOUT_MS);

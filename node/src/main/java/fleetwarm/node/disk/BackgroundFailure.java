@@ -11,10 +11,15 @@ import org.rocksdb.Status;
 
 /** Keeps the first failure of a flush, a compaction or other upkeep. Any thread may call it. */
 final class BackgroundFailure extends AbstractEventListener {
+  private static final int MOST_STRIKES = 3;
+
   private final AtomicReference<@Nullable RocksDBException> first = new AtomicReference<>();
 
   /** So many of the errors that RocksDB has counted came from a lack of room. */
   private final AtomicLong excused = new AtomicLong();
+
+  /** The committing thread's: the failures with room since the store was last idle. */
+  private int strikes;
 
   BackgroundFailure() {
     super(EnabledEventCallback.ON_BACKGROUND_ERROR);
@@ -34,12 +39,26 @@ final class BackgroundFailure extends AbstractEventListener {
   /**
    * RocksDB's Java library tells no listener of a failed write of a flush or a manifest, as it
    * lacks those reasons. So the store's own count is asked. {@link Flusher} tries again once there
-   * is room, so a failure that a full disk has hidden still shows.
+   * is room, so a failure that a full disk has hidden still shows. The room may have come back just
+   * after a failure, so only one that repeats counts.
    */
   void ask(RocksDB db, Headroom headroom) throws RocksDBException {
     long errors = countIn(db);
-    if (errors > excused.getAndAccumulate(errors, Math::max) && headroom.hasRoomToFlush()) {
-      note(new RocksDBException("a table or a manifest could not be written; store/LOG says why"));
+    if (errors > excused.getAndAccumulate(errors, Math::max)) {
+      if (headroom.hasRoomToFlush() && ++strikes >= MOST_STRIKES) {
+        note(
+            new RocksDBException("a table or a manifest could not be written; store/LOG says why"));
+      }
+    } else if (strikes > 0 && headroom.isIdle()) {
+      strikes = 0;
+    }
+  }
+
+  /** RocksDB begins a compaction again that has met a damaged table. */
+  void forgetIfMended(Mender mender) {
+    RocksDBException failure = first.get();
+    if (failure != null && mender.mends(failure)) {
+      first.set(null);
     }
   }
 

@@ -135,7 +135,7 @@ final class Headroom {
     }
   }
 
-  private boolean isIdle() throws RocksDBException {
+  boolean isIdle() throws RocksDBException {
     return db.getLongProperty("rocksdb.num-immutable-mem-table") == 0
         && db.getLongProperty("rocksdb.num-running-compactions") == 0
         && (!compacts || db.getLongProperty("rocksdb.compaction-pending") == 0);

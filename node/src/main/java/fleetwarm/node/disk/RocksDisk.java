@@ -3,6 +3,7 @@ package fleetwarm.node.disk;
 import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private static final long TENDING_INTERVAL_NS = 250_000_000;
   private static final long RECLAIM_RETRY_NS = 2_000_000_000;
   private static final long FLUSH_POLL_NS = 2_000_000;
+
+  /** One call gives up after so many damaged tables, as the same one may fail again and again. */
+  private static final int MOST_MENDS = 64;
+
   private static final byte[] NO_ROOM = new byte[0];
 
   private final DataFolder folder;
@@ -43,6 +48,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private final Tuning tuning;
   private final WriteOptions synced;
   private final RocksDB db;
+  private final Mender mender;
   private final Scrubber scrubber;
   private final Reclaimer reclaimer;
   private final Headroom headroom;
@@ -107,6 +113,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       Descriptors.ofThisProcess().checkFor(folder.store());
       NativeLibrary.load();
       tuning = new Tuning();
+      mender = new Mender(folder.store(), tuning.uncached, waits, log);
       synced = new WriteOptions().setSync(true);
       Headroom.prepareOpening(folder.store(), tuning.options, ballast);
       Opened opened = openOrReplace(tuning.options, scrubMs);
@@ -131,6 +138,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     keepUp(0, this::tend);
     keepUp(0, this::reclaim);
     keepUp(0, this::scrub);
+    keepUp(0, this::writeParity);
   }
 
   private static ScheduledThreadPoolExecutor thread(String name) {
@@ -175,7 +183,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
     RocksDB db = open(options);
     try {
-      Scrubber scrubber = new Scrubber(db, tuning.uncached, folder.store(), waits);
+      Scrubber scrubber = new Scrubber(db, mender, folder.store(), waits);
       scrubber.readAtStart(scrubMs);
       waits.begin();
       CommitMark.check(db, folder.store());
@@ -186,9 +194,14 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
   }
 
-  private RocksDB open(Options options) throws RocksDBException {
+  private RocksDB open(Options options) throws RocksDBException, IOException {
     waits.beginSteps();
     try {
+      return RocksDB.open(options, folder.store().toString());
+    } catch (RocksDBException e) {
+      if (!Damage.explains(e, folder.store()) || !mender.mendsAny()) {
+        throw e;
+      }
       return RocksDB.open(options, folder.store().toString());
     } finally {
       waits.endSteps();
@@ -201,7 +214,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
           try {
             chore.run();
           } catch (RocksDBException e) {
-            if (!upkeep.isShutdown()) {
+            if (!upkeep.isShutdown() && read(() -> mender.mends(e))) {
+              keepUp(RECLAIM_RETRY_NS, chore);
+            } else if (!upkeep.isShutdown()) {
               tuning.backgroundFailure.note(e);
             }
           } catch (IOException e) {
@@ -217,6 +232,21 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private void scrub() throws RocksDBException {
     keepUp(scrubber.step(), this::scrub);
+  }
+
+  /** It takes at most half of the thread's time, as a store of an earlier release has none. */
+  private void writeParity() throws RocksDBException, IOException {
+    long startNs = System.nanoTime();
+    waits.begin();
+    try {
+      boolean hasRoom = headroom.hasInodes() && folder.freeBytes() >= Quotas.RESERVE_BYTES;
+      boolean hasWritten = mender.step(db, hasRoom);
+      keepUp(hasWritten ? System.nanoTime() - startNs : TENDING_INTERVAL_NS, this::writeParity);
+    } catch (NoSuchFileException storeIsGone) {
+      // The next commit says so.
+    } finally {
+      waits.end();
+    }
   }
 
   private void tend() throws RocksDBException, IOException {
@@ -302,11 +332,23 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private <T> T read(Read<T> read) {
     waits.begin();
     try {
-      return read.run();
+      return mending(read);
     } catch (RocksDBException e) {
       throw failure("a read failed", e);
     } finally {
       waits.end();
+    }
+  }
+
+  private <T> T mending(Read<T> read) throws RocksDBException {
+    for (int mends = 0; ; mends++) {
+      try {
+        return read.run();
+      } catch (RocksDBException e) {
+        if (mends == MOST_MENDS || !mender.mends(e)) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -324,20 +366,38 @@ public final class RocksDisk implements Disk, AutoCloseable {
   public void scan(byte[] prefix, byte[] from, Visitor visitor) {
     waits.begin();
     try (RocksIterator pairs = db.newIterator()) {
-      for (pairs.seek(from); pairs.isValid(); pairs.next()) {
-        byte[] key = pairs.key();
+      byte[] key = null;
+      for (pairs.seek(from); pairs.isValid() || resumes(pairs, from, key); pairs.next()) {
+        key = pairs.key();
         if (!startsWith(key, prefix) || !visitor.visit(key, pairs.value())) {
           return;
         }
         waits.begin();
       }
-      // An iterator that met an error looks like one at its end.
-      pairs.status();
     } catch (RocksDBException e) {
       throw failure("a scan failed", e);
     } finally {
       waits.end();
     }
+  }
+
+  /** An iterator that met an error looks like one at its end. It goes on once that is mended. */
+  private boolean resumes(RocksIterator pairs, byte[] from, byte @Nullable [] last)
+      throws RocksDBException {
+    try {
+      pairs.status();
+      return false;
+    } catch (RocksDBException e) {
+      if (!mender.mends(e)) {
+        throw e;
+      }
+    }
+    return mending(
+        () -> {
+          pairs.seek(last == null ? from : Arrays.copyOf(last, last.length + 1));
+          pairs.status();
+          return pairs.isValid();
+        });
   }
 
   private static boolean startsWith(byte[] key, byte[] prefix) {
@@ -396,6 +456,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       folder.syncStore();
     }
     tuning.backgroundFailure.ask(db, headroom);
+    tuning.backgroundFailure.forgetIfMended(mender);
     RocksDBException failed = tuning.backgroundFailure.first();
     Inventory.Flaw flaw = inventory.findFlaw(hasWritten);
     if (flaw != null && flaw.isMendable()) {
@@ -404,9 +465,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
       flaw = inventory.findFlaw(/* hasWritten= */ false);
     }
     note(flaw);
-    if (lacksFiles) {
-      return; // To stop would close tables that may have no other copy.
-    } else if (failed != null) {
+    // To stop while it lacks files would close tables that may have no other copy.
+    if (failed != null && !lacksFiles) {
       throw failure("upkeep of the store failed", failed);
     }
     flusher.retry();

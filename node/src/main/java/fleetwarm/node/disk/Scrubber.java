@@ -11,13 +11,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 
 /**
- * Reads every table of the store after a start, and then slowly again and again, to find damage
+ * Reads every table of the store after a start, and then slowly again and again, to mend damage
  * before anybody needs the data. A node need not wait for that: every read checks its own blocks,
  * so damage can stop a node but cannot make it answer wrongly. One thread at a time uses it.
  */
@@ -33,16 +31,16 @@ final class Scrubber {
   private static final long SECOND_NS = 1_000_000_000;
 
   private final RocksDB db;
-  private final Options options;
+  private final Mender mender;
   private final Path store;
   private final Waits waits;
   private final Queue<Path> unread;
   private boolean isFirstRound = true;
 
-  Scrubber(RocksDB db, Options options, Path store, Waits waits) {
+  Scrubber(RocksDB db, Mender mender, Path store, Waits waits) {
     this.waits = waits;
     this.db = db;
-    this.options = options;
+    this.mender = mender;
     this.store = store;
     unread = new ArrayDeque<>(tables());
   }
@@ -84,13 +82,13 @@ final class Scrubber {
 
   private void read(Path table) throws RocksDBException {
     waits.beginSteps();
-    try (SstFileReader reader = new SstFileReader(options)) {
-      reader.open(table.toString());
-      reader.verifyChecksum();
+    try {
+      mender.verify(table);
+      mender.checkParity(table);
     } catch (RocksDBException e) {
       // A compaction may have replaced it. One that others have deleted is open, and serves peers.
-      if (!Files.notExists(table) && tables().contains(table)) {
-        throw new RocksDBException(table + ": " + e.getMessage(), e.getStatus());
+      if (!Files.notExists(table) && tables().contains(table) && !mender.mends(e)) {
+        throw e;
       }
     } finally {
       waits.endSteps();

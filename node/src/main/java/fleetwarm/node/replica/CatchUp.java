@@ -29,6 +29,7 @@ final class CatchUp {
   private List<Long> lastRollCall = List.of();
   private long rollCallTicket;
   private boolean isMajorityLost;
+  private boolean hasAcceptedLoss;
   private long graceEndMs = Long.MAX_VALUE;
 
   CatchUp(Self self, Rounds rounds, Host host, boolean acceptLoss) {
@@ -56,6 +57,11 @@ final class CatchUp {
   /** Whether it has lost data, and only accepting that can get it on. */
   boolean needsOperator() {
     return formation.needsOperator() || (isMajorityLost && self.standing().hasLostData());
+  }
+
+  /** Whether this process was confirmed though most members had lost their data. */
+  boolean hasAcceptedLoss() {
+    return hasAcceptedLoss;
   }
 
   private long witnesses(Predicate<Round> counts) {
@@ -88,6 +94,7 @@ final class CatchUp {
     List<Long> rollCall = new ArrayList<>(List.of(self.members().digest(), self.register().own()));
     heard.forEach(round -> rollCall.add(round.greeting().incarnations().own()));
     if (rollCall.equals(lastRollCall)) {
+      hasAcceptedLoss |= lost >= self.members().fewestCopies();
       return true;
     }
     lastRollCall = rollCall;

@@ -152,6 +152,11 @@ public final class Replica {
     return standing == Standing.READY && pulse.isUnsure() ? Standing.AMONG_UNCONFIRMED : standing;
   }
 
+  /** See {@link CatchUp#hasAcceptedLoss}. */
+  public boolean hasAcceptedLoss() {
+    return catchUp.hasAcceptedLoss();
+  }
+
   public Member member() {
     boolean isMember = self.standing() != Standing.FORMING && !self.members().isGuest();
     long cluster = isMember ? roster.idIn(self.identity().cluster()) : Identity.NONE;

@@ -150,6 +150,7 @@ class RocksDiskTest {
     Path table = newest(folder, ".sst");
     byte[] bytes = Files.readAllBytes(table);
     bytes[bytes.length / 2] ^= 0x55;
+    bytes[bytes.length / 2 + (64 << 10)] ^= 0x55; // Parity cannot mend both.
     Files.write(table, bytes);
 
     CompletableFuture<Runnable> onReplicaThread = new CompletableFuture<>();
@@ -165,6 +166,80 @@ class RocksDiskTest {
   }
 
   @Test
+  void open_tableChangedAnywhere_isMended() throws Exception {
+    Path table = tableWithParity();
+    byte[] whole = Files.readAllBytes(table);
+    for (int back = 1; back <= whole.length; back += 1 + back / 4) {
+      flip(table, whole.length - back, 1);
+      try (RocksDisk disk = open()) {
+        assertThat(keys(disk)).as("%s bytes before the end: %s", back, log).hasSize(256);
+      }
+      Files.write(table, whole);
+    }
+  }
+
+  @Test
+  void reads_meetSixtyKibibytesOfDamage_mendItAndGoOn() throws Exception {
+    Path table = tableWithParity();
+    byte[] whole = Files.readAllBytes(table);
+    List<byte[]> keys;
+    try (RocksDisk disk = open()) {
+      flip(table, 300_001, 60 << 10);
+      keys = keys(disk);
+      assertThat(keys).hasSize(256).doesNotHaveDuplicates();
+    }
+    try (RocksDisk disk = open()) {
+      flip(table, 500_001, 60 << 10);
+      assertThat(keys).allMatch(disk::contains);
+    }
+    assertThat(table).hasBinaryContent(whole);
+  }
+
+  @Test
+  void commit_compactionMeetsDamage_mendsItAndGoesOn() throws Exception {
+    Path table = tableWithParity();
+    try (RocksDisk disk = open()) {
+      fill(disk, 1, 30);
+      flip(table, 300_001, 1);
+      fill(disk, 1, 10);
+      LocalCluster.await("the compaction", () -> Files.notExists(table));
+      put(disk, 2);
+      assertThat(keys(disk)).hasSize(41 * 256);
+    }
+  }
+
+  private Path tableWithParity() throws Exception {
+    try (RocksDisk disk = open()) {
+      fill(disk, 1, 1);
+    }
+    try (RocksDisk disk = open()) {
+      Path table = newest(folder, ".sst");
+      Path parity = Path.of(table.toString().replace(".sst", ".parity"));
+      LocalCluster.await("the parity", () -> Files.exists(parity) && !disk.lacksFiles());
+      return table;
+    }
+  }
+
+  private static void flip(Path table, int at, int length) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
+      byte[] bytes = new byte[length];
+      file.seek(at);
+      file.readFully(bytes);
+      for (int i = 0; i < length; i++) {
+        bytes[i] ^= 0x55;
+      }
+      file.seek(at);
+      file.write(bytes);
+    }
+  }
+
+  private static List<byte[]> keys(Disk disk) {
+    List<byte[]> keys = new ArrayList<>();
+    disk.scan(new byte[] {1}, new byte[] {1}, (key, value) -> keys.add(key));
+    return keys;
+  }
+
+  @Test
   void open_afterAFailureElsewhere_doesNotWaitToReadEveryTable() throws Exception {
     try (RocksDisk disk = open()) {
       fill(disk, 1, 1);
@@ -173,6 +248,7 @@ class RocksDiskTest {
     Path table = newest(folder, ".sst");
     byte[] bytes = Files.readAllBytes(table);
     bytes[bytes.length / 2] ^= 0x55;
+    bytes[bytes.length / 2 + (64 << 10)] ^= 0x55;
     Files.write(table, bytes);
     Scrubber.markSuspect(folder.resolve("store"), "a read failed in another file");
 
@@ -338,7 +414,7 @@ class RocksDiskTest {
     try (RocksDisk disk = new RocksDisk(copy, Runnable::run, log::add)) {
       long held =
           IntStream.range(0, 6).filter(key -> disk.contains(new byte[] {(byte) key})).count();
-      assertThat(held).as(how).isEqualTo(log.isEmpty() ? 6 : 0);
+      assertThat(held).as(how).isEqualTo(disk.replacesDamaged() ? 0 : 6);
     }
   }
 

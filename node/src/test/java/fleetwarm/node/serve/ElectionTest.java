@@ -165,6 +165,7 @@ class ElectionTest {
   @Test
   void seeders_keepDying_noneIsChosenInTheEndEvenAfterARestart() {
     SimElection sim = new SimElection(1);
+    sim.writesStamps = true;
     sim.start(100, true);
     while (sim.nowMs < 600 * MINUTE_MS) {
       sim.run(5_000);

@@ -19,6 +19,7 @@ final class SimElection {
   static final int LOST = -1;
 
   private static final int LOOK_MS = 50;
+  private static final int PULL_MS = 500;
 
   private record Event(long atMs, long order, Runnable action) {}
 
@@ -76,14 +77,15 @@ final class SimElection {
       if (nowMs < listensUntilMs[node] && !bid.stance().holdsAPlace()) {
         return;
       }
+      pull(node);
       int rank = Elections.rank(bid, node, Arrays.asList(isInTouch));
       if (!bid.stance().isOfASeeder()) {
-        nodes[node].learn(Round.of(stamp), nowMs);
+        nodes[node].learn(Round.of(stamps[node]), nowMs);
       }
       Casting answer = nodes[node].hear(bid, rank, () -> hasCode, nowMs);
       if (bid.stance().isOfASeeder() && hasCode) {
-        nodes[node].learn(Round.of(stamp), nowMs);
-        stamp = nodes[node].round().number();
+        nodes[node].learn(Round.of(stamps[node]), nowMs);
+        stamp(node);
       }
       travel(node, () -> take(answer));
     }
@@ -126,23 +128,47 @@ final class SimElection {
   /** Of one message to or from a node, or {@link #LOST}. */
   IntUnaryOperator delayMs = node -> 1;
 
+  /** Otherwise every write of a round is refused, so that no test passes by the store's help. */
+  boolean writesStamps;
+
   boolean hasCode;
   long nowMs;
   long bids;
 
   private final Hash build;
   private final Election[] nodes = new Election[NODES];
+  private final long[] stamps = new long[NODES];
+  private final long[] stampedAtMs = new long[NODES];
   private final long[] listensUntilMs = new long[NODES];
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
   private long order;
-  private long stamp;
 
   SimElection(long seed) {
     random = new Random(seed);
     build = Hash.of(new byte[] {(byte) seed});
     Arrays.setAll(nodes, node -> new Election());
     Arrays.fill(isInTouch, true);
+  }
+
+  /** A node that is in touch has what the others had some time ago. */
+  private void pull(int node) {
+    for (int peer = 0; peer < NODES; peer++) {
+      long stamp = stamps[peer];
+      if (isInTouch[node]
+          && isInTouch[peer]
+          && stamp > stamps[node]
+          && nowMs - stampedAtMs[peer] >= PULL_MS) {
+        stamps[node] = stamp;
+      }
+    }
+  }
+
+  private void stamp(int node) {
+    if (writesStamps && nodes[node].round().number() > stamps[node]) {
+      stamps[node] = nodes[node].round().number();
+      stampedAtMs[node] = nowMs;
+    }
   }
 
   /** It forgets all, and takes no question for a while, as {@link Elections} has it. */

@@ -40,6 +40,7 @@ final class ServingSchedule implements AutoCloseable {
   final SimRevoker revoker;
   final Promises promises;
   boolean rough = true;
+  boolean revokes;
 
   private final List<SimNode> nodes = new ArrayList<>();
   private final SimNetwork network;
@@ -107,6 +108,7 @@ final class ServingSchedule implements AutoCloseable {
 
   /** The same faults, while an operator revokes, lifts and purges, and another tries to retire. */
   void runWithRevocations() {
+    revokes = true;
     calm();
     world.after(world.random.nextLong(3_000), revoker::revoke);
     for (int i = 0; i < 5; i++) {

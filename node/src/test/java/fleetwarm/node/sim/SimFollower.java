@@ -187,7 +187,7 @@ final class SimFollower {
     segments++;
     startsOver = false;
     for (Received entry : reader.read(segment)) {
-      if (Note.isNote(entry.routine())) {
+      if (schedule.revokes && Note.isNote(entry.routine())) {
         continue;
       }
       SimCanary.Made made = canary.recognize(entry);
@@ -200,6 +200,7 @@ final class SimFollower {
 
   private void accept(Asked asked, Answer.Segments head) {
     if (head.isRevoked()) {
+      check(schedule.revokes, () -> "nobody has revoked the build");
       routines.clear();
       position = Cursor.START.position();
       startsOver = true;
