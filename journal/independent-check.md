@@ -544,7 +544,7 @@ A guess, not tried: the exit waits for a thread of RocksDB's, which waits to tel
 
 ## A node that exited needlessly
 
-This is the product's too, and open. In `lost_tables`, a retire's compaction wrote new tables from the deleted ones, and the node became ready. 2 ms later it stopped, because its upkeep had asked for the size of a deleted table.
+This is the product's too, and [is fixed](bugs/node-exits-after-lost-tables.md). In `lost_tables`, a retire's compaction wrote new tables from the deleted ones, and the node became ready. 2 ms later it stopped, because its upkeep had asked for the size of a deleted table.
 Its next start found the store whole, so nothing was lost. But the manual says that such a node stays up, so that its peers can recover from its open tables. It was not tried whether it can stop in this way while it still lacks some. By a reading of `RocksDisk` it cannot, since such a failure is held back until no file is lacking.
 
 ## Earlier releases

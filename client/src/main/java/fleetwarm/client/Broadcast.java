@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class Broadcast {
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
+  private final long allowedMs;
   private long deadlineNs;
+  private boolean isEnding;
   private int unfinished;
 
   Broadcast(List<Link> links, Request request, long deadlineNs) {
     this.deadlineNs = deadlineNs;
+    allowedMs = Clock.msUntil(deadlineNs);
     for (Link link : links) {
       send(link, request);
     }
@@ -29,8 +32,16 @@ final class Broadcast {
     link.submit(call);
   }
 
+  /** Begins the time anew after some headway, unless the end has been brought forward. */
+  void renew() {
+    if (!isEnding) {
+      deadlineNs = Clock.after(allowedMs);
+    }
+  }
+
   /** Brings the deadline forward for {@link #next}. */
   void endWithin(long ms) {
+    isEnding = true;
     deadlineNs = Clock.earlier(deadlineNs, Clock.after(ms));
   }
 

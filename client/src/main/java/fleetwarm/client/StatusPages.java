@@ -70,6 +70,7 @@ final class StatusPages {
           soFar.builds().add(build);
         }
       }
+      broadcast.renew();
       broadcast.send(
           call.link, new Request.StatusPage(builds.get(builds.size() - 1).fingerprint()));
     }

@@ -54,12 +54,10 @@ final class BackgroundFailure extends AbstractEventListener {
     }
   }
 
-  /** RocksDB begins a compaction again that has met a damaged table. */
-  void forgetIfMended(Mender mender) {
-    RocksDBException failure = first.get();
-    if (failure != null && mender.mends(failure)) {
-      first.set(null);
-    }
+  /** All work that has failed is begun again, so a cause that lasts will show again. */
+  void forgive() {
+    first.set(null);
+    strikes = 0;
   }
 
   static long countIn(RocksDB db) throws RocksDBException {

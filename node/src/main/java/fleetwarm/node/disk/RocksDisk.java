@@ -214,10 +214,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
           try {
             chore.run();
           } catch (RocksDBException e) {
-            if (!upkeep.isShutdown() && read(() -> mender.mends(e))) {
-              keepUp(RECLAIM_RETRY_NS, chore);
-            } else if (!upkeep.isShutdown()) {
+            if (!upkeep.isShutdown()) {
               tuning.backgroundFailure.note(e);
+              keepUp(RECLAIM_RETRY_NS, chore); // The next commit may forgive the failure.
             }
           } catch (IOException e) {
             if (!upkeep.isShutdown()) {
@@ -456,7 +455,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       folder.syncStore();
     }
     tuning.backgroundFailure.ask(db, headroom);
-    tuning.backgroundFailure.forgetIfMended(mender);
+    boolean lackedFiles = lacksFiles;
     RocksDBException failed = tuning.backgroundFailure.first();
     Inventory.Flaw flaw = inventory.findFlaw(hasWritten);
     if (flaw != null && flaw.isMendable()) {
@@ -466,7 +465,10 @@ public final class RocksDisk implements Disk, AutoCloseable {
     }
     note(flaw);
     // To stop while it lacks files would close tables that may have no other copy.
-    if (failed != null && !lacksFiles) {
+    if (failed != null && (mender.mends(failed) || lackedFiles || lacksFiles)) {
+      log.accept("upkeep of the store failed, and is begun again: " + failed.getMessage());
+      tuning.backgroundFailure.forgive();
+    } else if (failed != null) {
       throw failure("upkeep of the store failed", failed);
     }
     flusher.retry();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,19 +70,27 @@ final class NoteReader {
 
   /** Of each service it takes the first builds, until their notes have filled its share. */
   Selection select(List<Holding> builds) {
-    return select(builds, SERVICE_BYTES);
+    return select(builds, SERVICE_BYTES, Long.MAX_VALUE);
   }
 
-  Selection select(List<Holding> builds, long shareBytes) {
+  /** The same for a caller that asks for pages if any is left out, so all services share little. */
+  Selection selectBeforePages(List<Holding> builds) {
+    return select(builds, SERVICE_BYTES, 2 * PAGE_BYTES);
+  }
+
+  Selection select(List<Holding> builds, long shareBytes, long allBytes) {
+    long left = allBytes;
     Selection selection = new Selection(new ArrayList<>(), new HashSet<>());
     Map<String, Long> taken = new HashMap<>();
     for (Holding build : builds) {
       String owner = Scope.ownerOf(build.id().fingerprint());
-      if (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes) {
-        taken.merge(owner, readingOf(build).statusBytes(), Long::sum);
+      if (left > 0 && (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes)) {
+        long bytes = readingOf(build).statusBytes();
+        taken.merge(owner, bytes, Long::sum);
+        left -= bytes;
         selection.builds().add(build);
       } else if (build.bytes() > 0) {
-        selection.crowdedOwners().add(owner);
+        selection.crowdedOwners().add(owner.isEmpty() ? "no service's mark" : owner);
       }
     }
     return selection;
@@ -132,9 +141,13 @@ final class NoteReader {
   }
 
   private Reading readingOf(Holding build) {
+    // The same few go again and again, so a pass over too many builds still finds most of the rest.
     if (keptBytes.get() > KEPT_BYTES) {
-      keptBytes.set(0);
-      readings.clear();
+      for (Iterator<Hash> all = readings.keySet().iterator();
+          all.hasNext() && keptBytes.get() > KEPT_BYTES - PAGE_BYTES; ) {
+        Reading gone = readings.remove(all.next());
+        keptBytes.addAndGet(gone == null ? 0 : -gone.heapBytes());
+      }
     }
     return readings.compute(
         build.id().fingerprint(),

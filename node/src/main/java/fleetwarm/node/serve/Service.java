@@ -417,10 +417,13 @@ public final class Service {
     if (reply.needsWholeStatus()) {
       withStatus(
           reply.scope(),
-          held -> notes.select(held, Limits.FRAME_BYTES),
+          held -> notes.select(held, Limits.FRAME_BYTES, Long.MAX_VALUE),
           status -> readings.answer(reply, () -> unlessCut(status.get())));
     } else {
-      withStatus(reply.scope(), this::mostUsed, status -> readings.answer(reply, status));
+      withStatus(
+          reply.scope(),
+          held -> notes.selectBeforePages(usage.lastUsedFirst(held)),
+          status -> readings.answer(reply, status));
     }
   }
 

@@ -15,8 +15,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDiskTest {
   @TempDir Path folder;
-  private final List<String> log = new ArrayList<>();
+  private final List<String> log = new CopyOnWriteArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
@@ -205,6 +208,23 @@ class RocksDiskTest {
       LocalCluster.await("the compaction", () -> Files.notExists(table));
       put(disk, 2);
       assertThat(keys(disk)).hasSize(41 * 256);
+    }
+  }
+
+  @Test
+  void commit_upkeepFailedOnlyWhileATableWasLacking_goesOnOnceItIsWhole() throws Exception {
+    Path table = tableWithParity();
+    byte[] whole = Files.readAllBytes(table);
+    BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
+    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, log::add);
+        RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
+      file.setLength(whole.length + 1);
+      LocalCluster.await("the lack", disk::lacksFiles);
+      LocalCluster.await("a failed search for damage", () -> log.size() > 1);
+      file.setLength(whole.length);
+      disk.commit(new Batch(), () -> {});
+      replicaThread.take().run();
+      assertThat(disk.lacksFiles()).isFalse();
     }
   }
 
