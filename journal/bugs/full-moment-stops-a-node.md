@@ -10,4 +10,4 @@
 
 **Cost.** A node whose flushes all fail exits some seconds later. What it acknowledges meanwhile is in its log.
 
-**Test.** `faults/disk/full-moment-stops-a-node`.
+**Test.** `faults/disk/full-moment-stops-a-node`, which failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** After a failed node is replaced, nothing expires for as long as the policy's time, unless the operator gives `--ignore-lost-uses`. A stop may take up to 2 s more. Peers have a new message, and a status has a new field. Tools of 5a990681 are not told.
 
-**Test.** `faults/cluster/last-use-is-lost`, which failed without the fix, `faults/cluster/removed-member-takes-its-uses-along` and `ExpiryTest`. `cluster/copying-counts-as-use` demanded a drop after a killed node was replaced, which no member can tell from this case. It now stops that node with SIGTERM, and is otherwise unchanged.
+**Test.** `faults/cluster/last-use-is-lost` and `faults/cluster/removed-member-takes-its-uses-along`, which both failed without the fix, and `ExpiryTest`. `cluster/copying-counts-as-use` demanded a drop after a killed node was replaced, which no member can tell from this case. It now stops that node with SIGTERM, and is otherwise unchanged.
