@@ -43,6 +43,7 @@
     <note-length file="lib/hotspot/boot/agent.jar"/>
     <note-length file="lib/hotspot/heap.so"/>
     <note-length file="lib/hotspot/heap.so.21"/>
+    <note-length file="lib/hotspot/start.so"/>
     <note-length file="conf/commands"/>
     <echo file="${fleetwarm.home}/lib/hotspot/lengths" append="true" message="end${line.separator}"/>
     <checksum algorithm="SHA-256" totalproperty="instance.id" todir="${project.build.directory}/checksums" forceoverwrite="true">

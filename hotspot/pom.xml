@@ -65,6 +65,7 @@
             <arg>--add-exports=java.base/jdk.internal.jimage.decompressor=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED</arg>
             <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
+            <arg>--add-exports=java.base/jdk.internal.module=ALL-UNNAMED</arg>
             <!-- For the linter, as in .mvn/jvm.config. -->
             <arg>-J--sun-misc-unsafe-memory-access=allow</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
@@ -146,6 +147,11 @@
                       <attribute name="Boot-Class-Path" value="../agent.jar"/>
                     </manifest>
                   </jar>
+                  <tool classname="fleetwarm.hotspot.packaging.StartLibrary">
+                    <jvmarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
+                    <arg file="${project.build.directory}/agent"/>
+                    <arg file="${lib}/start.so"/>
+                  </tool>
                   <macrodef name="engine">
                     <attribute name="jdk"/>
                     <attribute name="classes"/>
@@ -220,6 +226,7 @@
                       <compilerarg value="--add-exports=java.base/jdk.internal.jimage.decompressor=ALL-UNNAMED"/>
                       <compilerarg value="--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED"/>
                       <compilerarg value="--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED"/>
+                      <compilerarg value="--add-exports=java.base/jdk.internal.module=ALL-UNNAMED"/>
                     </javac>
                     <engine jdk="${jdk21.home}" classes="${for21}/classes" unmarked="${for21}/unmarked.jar" marked="${for21}/marked" jar="hotspot-21.jar" heap="heap.so.21"/>
                   </sequential>

@@ -36,7 +36,7 @@ Recipe recipe_for(const Jdk *jdk, const JvmOptions *jvm, const char *words) {
       ADD(&recipe.options, option);
     }
   }
-  if (lacks_agents_module(jvm) || jvm->agents.count > 0) ADD(&recipe.options, ADD_AGENTS_MODULE);
+  if (jvm->agents.count > 0) ADD(&recipe.options, "--add-modules=java.instrument");
   add_all(&recipe.options, jvm->layout_options.items);
   return recipe;
 }

@@ -49,11 +49,8 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
     jvm->may_have_security_manager = !MATCHES(option, "*=disallow");
   if (MATCHES(option, "-Dfleetwarm.jdk21=*")) jvm->tries_jdk_21 = equal(value, "true");
   jvm->limits_metaspace |= MATCHES(option, "-XX:MaxMetaspaceSize=*");
-  if (MATCHES(option, "-m", "--module", "--module=*")) {
+  if (MATCHES(option, "-m", "--module", "--module=*", "--limit-modules=*")) {
     jvm->is_modular = true;
-  } else if (MATCHES(option, "--limit-modules=*")) {
-    jvm->is_modular = true;
-    jvm->limit_bars_agent = !MATCHES(modules, "*,java.instrument,*", "*,java.se,*");
   } else if (MATCHES(option, "--add-modules=*")) {
     jvm->has_agents_module |= MATCHES(modules, "*,java.instrument,*");
     jvm->may_vectorize |= MATCHES(modules, "*,jdk.incubator.vector,*", "*,ALL-SYSTEM,*");
@@ -180,14 +177,7 @@ bool lacks_agents_module(const JvmOptions *jvm) {
 }
 
 Obstacle obstacle_in(const JvmOptions *jvm) {
-  if (lacks_agents_module(jvm) && jvm->limit_bars_agent) {
-    return OBSTACLE("the agent needs java.instrument, which --limit-modules does not name",
-                    .remedy = "Add it there");
-  } else if (lacks_agents_module(jvm) && jvm->has_archive) {
-    return OBSTACLE("the agent needs " ADD_AGENTS_MODULE
-                    ", and its archive of classes was made without",
-                    .remedy = "Give that option both when you make the archive and here");
-  } else if (jvm->has_loader && !jvm->has_agent) {
+  if (jvm->has_loader && !jvm->has_agent) {
     return OBSTACLE("the JVM would stop if its own system class loader cannot take an agent",
                     .remedy = "Leave out -Djava.system.class.loader");
   } else if (jvm->code_cache_is_small) {

@@ -21,7 +21,7 @@ typedef struct {
   // The jars of -javaagent, and the options that is_about_layout.
   List agents, layout_options;
 
-  bool runs_nothing, is_modular, limit_bars_agent, has_agents_module, has_agent, has_archive;
+  bool runs_nothing, is_modular, has_agents_module, has_agent, has_archive;
   bool has_loader, code_cache_is_small, may_vectorize, sets_avx, uses_aot, limits_metaspace;
   bool may_have_security_manager, never_collects, has_heap_in_file, has_unread_file;
   bool tries_jdk_21;  // The switch that the class Agent describes.
@@ -45,7 +45,7 @@ JvmOptions read_jvm_options(const char *const *arguments);
 // Takes one more, with its value behind "=".
 void note_option(JvmOptions *jvm, const char *option);
 
-#define ADD_AGENTS_MODULE "--add-modules=java.instrument"
+// Whether the JVM may be without java.instrument.
 bool lacks_agents_module(const JvmOptions *jvm);
 
 // Why they would stop a JVM that has an agent. Whatever the JVM survives is for the agent to find.

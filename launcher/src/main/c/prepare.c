@@ -107,7 +107,6 @@ static void make_from_a_run(const char *home, const char *java, const char *fold
   List order = begin(home, folder, &jdk, &jvm), command = {0};
   int lock = lock_folder(folder, true), ends[2];
   ADD(&command, java, format("@%s/conf/java.options", home));
-  if (lacks_agents_module(&jvm)) ADD(&command, ADD_AGENTS_MODULE);
   ADD(&command, format("-XX:DumpLoadedClassList=%s/%%p", drafts_in(folder)));
   add_all(&command, arguments.items);
   if (pipe(ends) != 0) fail("cannot make a pipe.");

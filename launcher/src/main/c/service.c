@@ -46,12 +46,16 @@ static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const 
 static void add_agent(List *command, const char *agent, const JvmOptions *jvm,
                       const OwnOptions *own) {
   // A search of the class path for the agent starts the JDK's classes for jars, whose settings main
-  // may yet make. With -jar or another agent they start anyway, and an archive fits only its own
-  // boot path.
-  if (!*jvm->jar && !jvm->has_agent && !jvm->has_archive) {
-    ADD(command, format("-Dfleetwarm.agent=%s", agent));
-    agent = format("%s/boot/agent.jar", folder_of(agent));
+  // may yet make. With -jar or another agent they start anyway.
+  bool may_search = *jvm->jar || jvm->has_agent;
+  // An archive fits only its own boot path.
+  bool is_bare = lacks_agents_module(jvm) || (!may_search && jvm->has_archive);
+  if (is_bare || !may_search) ADD(command, format("-Dfleetwarm.agent=%s", agent));
+  if (is_bare) {
+    ADD(command, format("-agentpath:%s/start.so=%s", folder_of(agent), agent_words(own)));
+    return;
   }
+  if (!may_search) agent = format("%s/boot/agent.jar", folder_of(agent));
   // Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
   // saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
   ADD(command, format("-agentlib:instrument=%s=%s", agent, agent_words(own)));
@@ -69,7 +73,6 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));
   if (own->must_be_right) ADD(command, "-Dfleetwarm.strict=");
   if (is_keyless) ADD(command, "-Dfleetwarm.counted=");
-  if (lacks_agents_module(jvm)) ADD(command, ADD_AGENTS_MODULE);
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
   if (*own->aot) add_aot_cache(command, jdk, jvm, own);

@@ -1,8 +1,10 @@
 package fleetwarm.hotspot.agent;
 
 import java.io.File;
+import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.net.URISyntaxException;
+import java.util.Optional;
 
 /**
  * What the JVM starts as an agent, on any JDK from 11 on. It loads the rest apart from the service,
@@ -22,35 +24,62 @@ public final class Agent {
 
   /** The options are those of {@code fleetwarm java}, with semicolons between the words. */
   public static void premain(String options, Instrumentation instrumentation) {
+    try {
+      Optional<Class<?>> instance = load("fleetwarm.hotspot.instance.Instance");
+      if (instance.isPresent()) {
+        // With this method's own parameters, reflection need generate no classes for the call.
+        instance
+            .get()
+            .getMethod("start", String.class, Instrumentation.class)
+            .invoke(null, options == null ? "" : options, instrumentation);
+      }
+    } catch (Exception | LinkageError e) {
+      giveUp(e);
+    }
+  }
+
+  /** In place of premain, {@code start.so} calls this, and then the next unless this gave null. */
+  @SuppressWarnings("NullAway") // This class can have no library's annotation.
+  public static Class<?> loadBareStart() {
+    try {
+      return load("fleetwarm.hotspot.instance.BareStart").orElse(null);
+    } catch (Exception | LinkageError e) {
+      giveUp(e);
+      return null;
+    }
+  }
+
+  public static void runBareStart(Class<?> start, String options) {
+    try {
+      start.getMethod("start", String.class).invoke(null, options == null ? "" : options);
+    } catch (Exception | LinkageError e) {
+      giveUp(e);
+    }
+  }
+
+  /** Gives a class of the engine's, unless that is not to start. */
+  private static Optional<Class<?>> load(String name)
+      throws IOException, URISyntaxException, ClassNotFoundException {
     String told = System.clearProperty("fleetwarm.agent");
     // Our own tools inherit a variable that names the agent, and are not the service that it means.
     if (System.getProperty("fleetwarm.launcher") != null) {
-      return;
+      return Optional.empty();
     }
     if (started) {
       System.err.println("fleetwarm: the agent is named twice; only the first one's options count");
-      return;
+      return Optional.empty();
     }
     started = true;
-    try {
-      String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
-      String version = System.getProperty("java.vm.specification.version");
-      boolean is21 = version.equals("21") && Boolean.getBoolean(TRIES_JDK_21);
-      if (!(version.equals("25") || is21) || !platform.equals("Linux amd64")) {
-        String found = version + " on " + platform;
-        giveUp("shared code needs JDK 25 on Linux amd64, and this is JDK " + found);
-        return;
-      }
-      String words = options == null ? "" : options;
-      File jar = new File(homeOf(told), is21 ? "hotspot-21.jar" : "hotspot.jar");
-      // With this method's own parameters, reflection need generate no classes for the call.
-      new EngineLoader(jar, ClassLoader.getPlatformClassLoader())
-          .loadClass("fleetwarm.hotspot.instance.Instance")
-          .getMethod("start", String.class, Instrumentation.class)
-          .invoke(null, words, instrumentation);
-    } catch (Exception | LinkageError e) {
-      giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));
+    String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+    String version = System.getProperty("java.vm.specification.version");
+    boolean is21 = version.equals("21") && Boolean.getBoolean(TRIES_JDK_21);
+    if (!(version.equals("25") || is21) || !platform.equals("Linux amd64")) {
+      String found = version + " on " + platform;
+      giveUp("shared code needs JDK 25 on Linux amd64, and this is JDK " + found);
+      return Optional.empty();
     }
+    File jar = new File(homeOf(told), is21 ? "hotspot-21.jar" : "hotspot.jar");
+    return Optional.of(new EngineLoader(jar, ClassLoader.getPlatformClassLoader()).loadClass(name));
   }
 
   /** A class on the boot path does not know its jar, so the launcher tells it. */
@@ -60,6 +89,10 @@ public final class Agent {
             ? new File(told)
             : new File(Agent.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     return jar.getParentFile();
+  }
+
+  private static void giveUp(Throwable e) {
+    giveUp(String.valueOf(e.getCause() != null ? e.getCause() : e));
   }
 
   private static void giveUp(String why) {

@@ -158,7 +158,9 @@ public final class Launch {
     List<String> names = new ArrayList<>();
     for (String option : List.of("-agentlib:", "-agentpath:")) {
       for (String value : values(option)) {
-        names.add(new File(withoutOptions(value)).getName());
+        if (!value.contains("/hotspot/start.so=")) {
+          names.add(new File(withoutOptions(value)).getName());
+        }
       }
     }
     names.removeAll(List.of("instrument"));

@@ -7,6 +7,7 @@ import fleetwarm.hotspot.machine.VmTables;
 import java.lang.instrument.Instrumentation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options that the launcher has put before the service's: from {@link #FIRST} to the agent. It
@@ -16,6 +17,9 @@ final class AddedOptions {
   private static final String PROPERTY = "fleetwarm.added";
   private static final String FIRST = "-D" + PROPERTY + "=";
   private static final String LAST = "-agentlib:instrument=";
+
+  /** Part of the last one, where that is for a {@link BareStart}. */
+  private static final String BARE = "/hotspot/start.so=";
 
   /** In {@code /proc/self/stat}, the fields from the name's end to the command line's address. */
   private static final int FIELDS_TO_COMMAND_LINE = 46;
@@ -32,22 +36,24 @@ final class AddedOptions {
   }
 
   /** Call it before main, with the VM's record of its options. */
-  static void hide(List<String> options, Instrumentation instrumentation) {
+  static void hide(List<String> options, @Nullable Instrumentation instrumentation) {
     int first = options.indexOf(FIRST);
     if (first < 0) {
       return;
     }
     System.clearProperty(PROPERTY);
     int end = first + 1;
-    while (end < options.size() && !options.get(end - 1).startsWith(LAST)) {
+    while (end < options.size()
+        && !options.get(end - 1).startsWith(LAST)
+        && !options.get(end - 1).contains(BARE)) {
       if (options.get(end++).startsWith("-XX:AOTCache=")) {
         clearPropertiesOfModules();
       }
     }
     try {
-      joinOnCommandLine();
+      joinOnCommandLine(instrumentation == null ? BARE : "\0".concat(LAST));
       takeOutOfRecord(end - first, options.size() - end);
-      if (haveOtherAgent(options)) {
+      if (instrumentation != null && haveOtherAgent(options)) {
         dropCopyOfRecord(instrumentation);
       }
     } catch (RuntimeException | LinkageError e) {
@@ -135,7 +141,7 @@ final class AddedOptions {
    * The command line, which {@code ProcessHandle} reads, cannot be made shorter. So our words
    * become the value of the first one's property, which means nothing to a child.
    */
-  private static void joinOnCommandLine() {
+  private static void joinOnCommandLine(String inLast) {
     String stat = Ancestry.read("self", "stat");
     int at = stat.lastIndexOf(')');
     for (int i = 0; i < FIELDS_TO_COMMAND_LINE && at >= 0; i++) {
@@ -149,7 +155,7 @@ final class AddedOptions {
     long length = Long.parseLong(stat, next, stat.indexOf(' ', next), 10) - address;
     String line = new String(Raw.bytes(address, (int) length), ISO_8859_1);
     int first = line.indexOf("\0".concat(FIRST).concat("\0")) + 1;
-    int last = line.indexOf("\0".concat(LAST), first) + 1;
+    int last = line.indexOf(inLast, first) + 1;
     if (first > 0 && last > 0) {
       String words = line.substring(first, line.indexOf('\0', last));
       Raw.put(address + first, joined(words).getBytes(ISO_8859_1));

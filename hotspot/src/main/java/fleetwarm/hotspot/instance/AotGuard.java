@@ -10,8 +10,6 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
-import java.lang.instrument.Instrumentation;
 import java.lang.module.ResolvedModule;
 import java.net.URI;
 import java.util.Collection;
@@ -38,7 +36,6 @@ final class AotGuard {
 
   private final BuiltinClassLoader loader;
   private final URLClassPath path;
-  private final Instrumentation instrumentation;
   private final CachedJars jars;
   private final Map<String, Object> locks;
   private final MadeClasses made;
@@ -53,14 +50,9 @@ final class AotGuard {
   private volatile long checked = -1;
 
   @SuppressWarnings("unchecked")
-  private AotGuard(
-      BuiltinClassLoader loader,
-      URLClassPath path,
-      Instrumentation instrumentation,
-      CachedJars jars) {
+  private AotGuard(BuiltinClassLoader loader, URLClassPath path, CachedJars jars) {
     this.loader = loader;
     this.path = path;
-    this.instrumentation = instrumentation;
     this.jars = jars;
     locks = (Map<String, Object>) Raw.UNSAFE.getReference(loader, LOCKS);
     made = new MadeClasses(loader, locks);
@@ -80,10 +72,10 @@ final class AotGuard {
 
   /** Call it before main. Returns null if it has turned the cache off. */
   static @Nullable CachedJars start(
-      File key, BuiltinClassLoader loader, URLClassPath path, Instrumentation instrumentation) {
+      File key, BuiltinClassLoader loader, URLClassPath path) {
     try {
       CachedJars jars = new CachedJars(key);
-      AotGuard guard = new AotGuard(loader, path, instrumentation, jars);
+      AotGuard guard = new AotGuard(loader, path, jars);
       OtherAgents.keepFromTheCache();
       if (jars.count() == 1 && path.getURLs().length == 1 && guard.waiting.isEmpty()) {
         // It has the main class, so plain java opens it now.
@@ -94,7 +86,7 @@ final class AotGuard {
       }
       return jars;
     } catch (IOException | RuntimeException | LinkageError e) {
-      turnCacheOff(instrumentation, String.valueOf(e.getMessage()));
+      turnCacheOff(String.valueOf(e.getMessage()));
       return null;
     }
   }
@@ -135,7 +127,7 @@ final class AotGuard {
   private void check(long progress, @Nullable ResolvedModule module) {
     File changed = jars.changed();
     if (changed != null) {
-      turnCacheOff(instrumentation, changed + " has changed");
+      turnCacheOff(changed + " has changed");
     }
     checked = progress;
     if (module != null) {
@@ -149,12 +141,10 @@ final class AotGuard {
   }
 
   /** With any jar added to the boot path, the JVM takes only the JDK's classes from its cache. */
-  private static void turnCacheOff(Instrumentation instrumentation, String why) {
+  private static void turnCacheOff(String why) {
     File engine = (File) ((Supplier<?>) AotGuard.class.getClassLoader()).get();
-    try (JarFile empty = new JarFile(new File(engine.getParentFile(), "boot/agent.jar"))) {
-      instrumentation.appendToBootstrapClassLoaderSearch(empty);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot turn off the AOT cache, though " + why, e);
+    if (!BootPath.append(new File(engine.getParentFile(), "boot/agent.jar"))) {
+      throw new IllegalStateException("cannot turn off the AOT cache, though " + why);
     }
     new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8)
         .println(

@@ -31,18 +31,20 @@ final class ClassPath {
    * Undoes both, and guards an AOT cache. Call it before main, once the agent's own classes are
    * loaded. Returns the files of that cache, if one is in use.
    */
-  static @Nullable CachedJars rewind(Instrumentation instrumentation) {
+  static @Nullable CachedJars rewind(@Nullable Instrumentation instrumentation) {
     Wire.openInternals(instrumentation);
     if (!(ClassLoader.getSystemClassLoader() instanceof BuiltinClassLoader loader)) {
       return null;
     }
     CachedJars cached = null;
     URLClassPath path = (URLClassPath) read(loader, BuiltinClassLoader.class, "ucp");
-    takeAgentOff(loader, path);
+    if (instrumentation != null) {
+      takeAgentOff(loader, path);
+    }
     for (String option : VM.getRuntimeArguments()) {
       if (option.startsWith(AOT_OPTION) && option.endsWith("/fleetwarm.aot")) {
         File folder = new File(option.substring(AOT_OPTION.length())).getParentFile();
-        cached = AotGuard.start(new File(folder, "fleetwarm.key"), loader, path, instrumentation);
+        cached = AotGuard.start(new File(folder, "fleetwarm.key"), loader, path);
       }
     }
     return cached;

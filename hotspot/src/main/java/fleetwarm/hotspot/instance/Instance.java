@@ -50,7 +50,8 @@ public final class Instance implements Runnable {
   private static final String WRONG_OPTIONS =
       "fleetwarm's options are wrong, as its standard error tells";
 
-  final Instrumentation instrumentation;
+  /** Null after a {@link BareStart}. */
+  final @Nullable Instrumentation instrumentation;
 
   private final OwnThreads threads = new OwnThreads();
   final PrintStream log = threads.log;
@@ -92,7 +93,10 @@ public final class Instance implements Runnable {
   private volatile @Nullable Fingerprint fingerprint;
 
   private Instance(
-      String words, File engine, List<String> arguments, Instrumentation instrumentation) {
+      String words,
+      File engine,
+      List<String> arguments,
+      @Nullable Instrumentation instrumentation) {
     this.arguments = arguments;
     this.words = words;
     this.engine = engine;
@@ -100,7 +104,7 @@ public final class Instance implements Runnable {
   }
 
   /** Called by the agent, before the service's main method. It returns at once. */
-  public static void start(String own, Instrumentation instrumentation) {
+  public static void start(String own, @Nullable Instrumentation instrumentation) {
     JdkClasses.loadForHandles();
     CachedJars aotCache = ClassPath.rewind(instrumentation);
     File engine = (File) ((Supplier<?>) Instance.class.getClassLoader()).get();
@@ -129,7 +133,9 @@ public final class Instance implements Runnable {
       }
       throw e;
     }
-    if (AddedOptions.haveOtherAgent(arguments) && LaterAgents.canBeAwaited(instrumentation)) {
+    if (instrumentation != null
+        && AddedOptions.haveOtherAgent(arguments)
+        && LaterAgents.canBeAwaited(instrumentation)) {
       if (!instance.isExamined && Retransformers.areAllOtherAgents(arguments)) {
         if (!instance.prepare()) {
           return;
@@ -137,7 +143,7 @@ public final class Instance implements Runnable {
         instance.isAhead = true;
         instance.gate.start();
       }
-      instrumentation.addTransformer(new LaterAgents(instance));
+      LaterAgents.await(instance, instrumentation);
     } else {
       instance.begin();
     }

@@ -15,9 +15,15 @@ final class LaterAgents implements ClassFileTransformer {
   private static final String SIGN = "sun/launcher/LauncherHelper";
 
   private final Instance instance;
+  private final Instrumentation instrumentation;
 
-  LaterAgents(Instance instance) {
+  private LaterAgents(Instance instance, Instrumentation instrumentation) {
     this.instance = instance;
+    this.instrumentation = instrumentation;
+  }
+
+  static void await(Instance instance, Instrumentation instrumentation) {
+    instrumentation.addTransformer(new LaterAgents(instance, instrumentation));
   }
 
   /** Beside another agent, tells whether the sign is sure to come. */
@@ -42,7 +48,7 @@ final class LaterAgents implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] file) {
-    if (loader == null && SIGN.equals(name) && instance.instrumentation.removeTransformer(this)) {
+    if (loader == null && SIGN.equals(name) && instrumentation.removeTransformer(this)) {
       try {
         instance.begin();
       } catch (RuntimeException | LinkageError e) {

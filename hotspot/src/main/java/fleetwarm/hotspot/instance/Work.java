@@ -65,7 +65,6 @@ final class Work implements Monitor.Source {
       Division division,
       Consumer<String> unable) {
     return new Seeder.Setup(
-        instance.instrumentation,
         options.publicPatterns,
         build,
         options.evidence,

@@ -75,10 +75,14 @@ final class SharedObject {
 
   /** The same for one that only the library calls. */
   int addHidden(Procedure procedure) {
-    byte[] code = procedure.bytes();
-    file.put(end, code);
-    end += code.length;
-    return end - code.length;
+    return addBytes(procedure.bytes());
+  }
+
+  /** The same for bytes that are only read. */
+  int addBytes(byte[] bytes) {
+    file.put(end, bytes);
+    end += bytes.length;
+    return end - bytes.length;
   }
 
   /** Returns the file's bytes. {@code dlopen} knows the loaded library by the given name. */

@@ -20,7 +20,6 @@ import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.Evidence;
 import java.io.PrintStream;
-import java.lang.instrument.Instrumentation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,6 @@ public final class Seeder implements Role {
    * @param unable is told why the seeder can publish nothing more, on any thread
    */
   public record Setup(
-      Instrumentation instrumentation,
       List<String> publicPatterns,
       Fingerprint build,
       Evidence evidence,

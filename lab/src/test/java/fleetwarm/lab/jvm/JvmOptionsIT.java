@@ -55,6 +55,8 @@ class JvmOptionsIT {
         "JAVA --add-opens java.base/java.lang=greeter -p app.jar -m greeter",
         "JAVA @module.args",
         "JAVA --limit-modules java.base,java.instrument -jar app.jar",
+        "JAVA --limit-modules java.base -jar app.jar",
+        "JDK_JAVA_OPTIONS='--limit-modules=java.base' JAVA -jar app.jar",
         "JAVA -Xss256k -ea -esa -jar app.jar",
         "JDK_JAVA_OPTIONS='--limit-modules=java.instrument' JAVA -jar app.jar",
         "JAVA_TOOL_OPTIONS=-XX:+UnlockExperimentalVMOptions JAVA -XX:G1NewSizePercent=30 -jar app.jar",
@@ -71,6 +73,7 @@ class JvmOptionsIT {
         "JAVA -XX:AOTCache=app.aot -jar app.jar",
         "JAVA -XX:AOTMode=on -XX:AOTCache=app.aot -jar app.jar",
         "JAVA -Xshare:on -XX:SharedArchiveFile=app.jsa -jar app.jar",
+        "JAVA -Xshare:on -XX:SharedArchiveFile=module.jsa -p app.jar -m greeter",
         "JAVA -Djvmci.Stray=1 -jar app.jar"
       })
   void archivesOfPlainJava_workBesideTheAgent(String command) throws Exception {
@@ -84,9 +87,6 @@ class JvmOptionsIT {
     "JAVA -XX:+AutoCreateSharedArchive -XX:SharedArchiveFile=$$.$N.jsa -jar app.jar, archive",
     "JAVA -XX:+RecordDynamicDumpInfo -jar app.jar, may write an archive",
     "JAVA @outer.args -jar app.jar, may write an archive",
-    "JAVA --limit-modules java.base -jar app.jar, --limit-modules",
-    "JDK_JAVA_OPTIONS='--limit-modules=java.base' JAVA -jar app.jar, --limit-modules",
-    "JAVA -XX:SharedArchiveFile=module.jsa -p app.jar -m greeter, was made without",
     "JAVA '-Djava.system.class.loader=hi.Greeter$Loader' -jar app.jar, system class loader",
     "JDK_JAVA_OPTIONS=--disable-@files JAVA -jar app.jar, --disable-@files"
   })

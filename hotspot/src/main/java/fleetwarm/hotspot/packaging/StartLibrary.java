@@ -1,0 +1,163 @@
+package fleetwarm.hotspot.packaging;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import fleetwarm.hotspot.machine.Marked;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.ToolInterface;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Writes {@code start.so}, which starts the agent with no module {@code java.instrument} and with
+ * no jar on any path. It holds the agent's two classes, and defines them in the boot loader.
+ */
+public final class StartLibrary {
+  // Places in the table of JNI's functions.
+  private static final int DEFINE_CLASS = 5;
+  private static final int FIND_CLASS = 6;
+  private static final int EXCEPTION_OCCURRED = 15;
+  private static final int EXCEPTION_DESCRIBE = 16;
+  private static final int GET_STATIC_METHOD = 113;
+  private static final int CALL_STATIC_OBJECT = 114;
+  private static final int CALL_STATIC_VOID = 141;
+  private static final int NEW_STRING = 167;
+  private static final int GET_MODULE = 233;
+
+  // And in that of JVMTI's.
+  private static final int SET_EVENT_MODE = 1;
+  private static final int SET_CALLBACKS = 121;
+  private static final Word VM_INIT = Word.of(50);
+
+  private static final String LOAD = "loadBareStart" + Marked.MARK;
+  private static final String LOAD_TYPE = "()Ljava/lang/Class;";
+  private static final String RUN = "runBareStart" + Marked.MARK;
+  private static final String RUN_TYPE = "(Ljava/lang/Class;Ljava/lang/String;)V";
+  private static final String PACKAGE = "jdk.internal.module";
+  private static final String MODULES = "jdk/internal/module/Modules";
+  private static final String EXPORT = "addExports";
+  private static final String EXPORT_TYPE =
+      "(Ljava/lang/Module;Ljava/lang/String;Ljava/lang/Module;)V";
+
+  private record ClassFile(int place, int length) {}
+
+  private final SharedObject library = new SharedObject();
+  private final int javaVm = library.variable(1);
+  private final int options = library.variable(1);
+  private final Map<String, Integer> texts = new HashMap<>();
+
+  private StartLibrary() {
+    for (String text :
+        List.of(LOAD, LOAD_TYPE, RUN, RUN_TYPE, PACKAGE, MODULES, EXPORT, EXPORT_TYPE)) {
+      texts.put(text, library.addBytes((text + "\0").getBytes(US_ASCII)));
+    }
+  }
+
+  /** Takes the folder of the agent's classes, and the file's path. */
+  public static void main(String[] args) throws IOException {
+    StartLibrary start = new StartLibrary();
+    SharedObject library = start.library;
+    ClassFile loader = start.addClass(args[0], "EngineLoader");
+    ClassFile agent = start.addClass(args[0], "Agent");
+    int last = library.addHidden(start.startAgent(loader, agent));
+    int first = library.addHidden(start.awaitOtherAgents(last));
+    library.add("Agent_OnLoad", start.onLoad(first));
+    Files.write(Path.of(args[1]), library.finish("fleetwarm-start.so"));
+  }
+
+  private ClassFile addClass(String folder, String name) throws IOException {
+    byte[] bytes = Files.readAllBytes(Path.of(folder, "fleetwarm/hotspot/agent", name + ".class"));
+    return new ClassFile(library.addBytes(bytes), bytes.length);
+  }
+
+  private Procedure onLoad(int callback) {
+    Procedure p = new Procedure();
+    library.store(p, javaVm, p.argument(0));
+    library.store(p, options, p.argument(1));
+    return listen(p, callback);
+  }
+
+  /**
+   * Other agents would never see the JDK's classes that we load before they have begun. The JVM
+   * tells its listeners in the order in which they came, so one that comes only now is the last.
+   */
+  private Procedure awaitOtherAgents(int callback) {
+    return listen(new Procedure(), callback);
+  }
+
+  private Procedure listen(Procedure p, int callback) {
+    Label done = p.label();
+    Word tool = ToolInterface.open(p, library.load(p, javaVm), done);
+    Word callbacks = p.buffer(Long.BYTES);
+    p.store(callbacks, 0, library.address(p, callback));
+    ToolInterface.call(p, tool, SET_CALLBACKS, callbacks, Word.of(Long.BYTES));
+    ToolInterface.call(p, tool, SET_EVENT_MODE, Word.ONE, VM_INIT, Word.ZERO);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p;
+  }
+
+  private Procedure startAgent(ClassFile loader, ClassFile agentFile) {
+    Calls java = new Calls();
+    java.define(loader);
+    Word agent = java.define(agentFile);
+    Word start = java.get(CALL_STATIC_OBJECT, agent, java.method(agent, LOAD, LOAD_TYPE));
+    Word modules = java.get(FIND_CLASS, java.text(MODULES));
+    java.call(
+        CALL_STATIC_VOID,
+        modules,
+        java.method(modules, EXPORT, EXPORT_TYPE),
+        java.get(GET_MODULE, modules),
+        java.get(NEW_STRING, java.text(PACKAGE)),
+        java.get(GET_MODULE, start));
+    Word words = java.call(NEW_STRING, library.load(java.p, options));
+    java.call(CALL_STATIC_VOID, agent, java.method(agent, RUN, RUN_TYPE), start, words);
+    return java.finish();
+  }
+
+  /** The calls of JNI in one callback. An exception ends them, and is printed and dropped. */
+  private final class Calls {
+    final Procedure p = new Procedure();
+    private final Label done = p.label();
+
+    Word call(int function, Word... values) {
+      Word result = ToolInterface.call(p, p.argument(1), function, values);
+      p.jumpUnlessZero(ToolInterface.call(p, p.argument(1), EXCEPTION_OCCURRED), done);
+      return result;
+    }
+
+    /** A null ends them too. */
+    Word get(int function, Word... values) {
+      Word result = call(function, values);
+      p.jumpIfZero(result, done);
+      return result;
+    }
+
+    Word define(ClassFile file) {
+      Word bytes = library.address(p, file.place());
+      return get(DEFINE_CLASS, Word.ZERO, Word.ZERO, bytes, Word.of(file.length()));
+    }
+
+    Word method(Word holder, String name, String type) {
+      return get(GET_STATIC_METHOD, holder, text(name), text(type));
+    }
+
+    Word text(String text) {
+      return library.address(p, Objects.requireNonNull(texts.get(text)));
+    }
+
+    Procedure finish() {
+      p.mark(done);
+      ToolInterface.call(p, p.argument(1), EXCEPTION_DESCRIBE);
+      p.give(Word.ZERO);
+      return p;
+    }
+  }
+}
