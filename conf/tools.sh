@@ -39,10 +39,25 @@ become() {
   exec "$@"
 }
 
+# As in main.c, for a checkout and for an installation with no compiled launcher.
+are_for_aot() (
+  shift
+  status=1
+  for word; do
+    case $word in
+    --) break ;;
+    --help | -h) exit 1 ;;
+    --aot* | --while* | --fetch) status=0 ;;
+    esac
+  done
+  exit $status
+)
+
 case $launcher:${1-}:${2-} in
 *:java:--help | *:doctor:--help) ;;
 *:--count-plain:*) exit 1 ;; # Only the compiled launcher can.
-compiled:java:* | compiled:doctor:* | compiled:--stand-in:?* | compiled:prepare:--aot* | compiled:prepare:--while* | compiled:prepare:--fetch)
+compiled:prepare:*) if are_for_aot "$@"; then become_launcher "$home/fleetwarm" "$@"; fi ;;
+compiled:java:* | compiled:doctor:* | compiled:--stand-in:?*)
   case $1 in *:*) ;; *) become_launcher "$home/fleetwarm" "$@" ;; esac
   ;;
 esac
@@ -230,10 +245,9 @@ demo | lab)
     -cp "$home/lib/tools/*" fleetwarm.lab.Main "$@"
   ;;
 prepare)
-  case ${2-} in --aot* | --while* | --fetch)
+  if are_for_aot "$@"; then
     fail "prepare --aot needs the compiled launcher, which takes Linux and a C compiler to build."
-    ;;
-  esac
+  fi
   case ${2--cp} in -cp | -classpath | --class-path*)
     prepare_archive || fail "cannot make $archive."
     echo "$archive"

@@ -69,6 +69,16 @@ static const char *own_path(void) {
   return running && !is_same_file(path, running) ? running : path;
 }
 
+// The small runtime has a "prepare" too, which also gives the help for both.
+static bool are_for_aot(List options) {
+  bool names_aot = false;
+  for (size_t i = 0; i < options.count; i++) {
+    if (MATCHES(options.items[i], "--help", "-h")) return false;
+    names_aot |= MATCHES(options.items[i], "--aot*", "--while*", "--fetch");
+  }
+  return names_aot;
+}
+
 int main(int count, char **given) {
   if (count == 0) fail("the launcher was started without a name.");
   const char *path = own_path(), *self = real_path(path);
@@ -94,10 +104,9 @@ int main(int count, char **given) {
   if (count == 3 && equal(words[0], "--for-prepare")) serve_prepare(words[1]);
   if (count > 3 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 2);
   if (count > 1 && MATCHES(words[0], "java", "doctor")) run_java(home, words);
-  const char *prepared = count > 2 && equal(words[0], "prepare") ? words[1] : "";
-  if (!MATCHES(prepared, "--aot*", "--while*", "--fetch")) run_tool(home, words);
   List options = {0}, arguments = {0};
-  divide(words + 1, &options, &arguments);
+  if (count > 2 && equal(words[0], "prepare")) divide(words + 1, &options, &arguments);
+  if (!are_for_aot(options)) run_tool(home, words);
   prepare_aot(home, options, arguments);
   return 0;
 }

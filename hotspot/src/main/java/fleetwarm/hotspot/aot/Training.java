@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of the service, for as long as the command of {@code --while} runs if there is one. The
- * launcher has forked both, so they have its descriptors, signals and variables, which no child of
- * a JVM would. Each waits for a byte from a pipe before it begins.
+ * One run of the service, until it or the command of {@code --while} ends. The launcher has forked
+ * both, so they have its descriptors, signals and variables, which no child of a JVM would. Each
+ * waits for a byte from a pipe before it begins.
  */
 final class Training implements AutoCloseable {
   private static final int GRACE_S = 30;
@@ -64,10 +64,17 @@ final class Training implements AutoCloseable {
       out.write(new byte[children.size()]);
     }
     CompletableFuture<Integer> service = children.getFirst().status();
-    int last = children.getLast().status().join();
+    CompletableFuture<Integer> traffic = children.getLast().status();
+    CompletableFuture.anyOf(service, traffic).join();
     boolean wasRunning = !service.isDone();
+    if (!wasRunning && failureOf(0, service.join(), false) == null) {
+      // The traffic's command may have stopped the service, and have its own verdict yet to give.
+      traffic.copy().completeOnTimeout(0, GRACE_S, TimeUnit.SECONDS).join();
+    }
+    int last = traffic.getNow(0);
     endAll();
     int own = service.join();
+    traffic.join();
     failIfStopped();
     String failure =
         children.size() == 1 ? failureOf("the service", own) : failureOf(last, own, wasRunning);
@@ -76,7 +83,6 @@ final class Training implements AutoCloseable {
     }
   }
 
-  /** The traffic's command may itself have stopped the service. */
   private static @Nullable String failureOf(int traffic, int service, boolean wasRunning) {
     boolean wasStopped =
         service == BY_SIGTERM || service == BY_SIGINT || (wasRunning && service == BY_SIGKILL);

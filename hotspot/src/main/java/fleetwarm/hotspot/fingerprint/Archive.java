@@ -97,7 +97,7 @@ final class Archive {
   static @Nullable File beside(File folder) {
     for (String suffix : SUFFIXES) {
       File archive = new File(folder.getPath().concat(suffix));
-      if (archive.isFile()) {
+      if (FileNames.isFile(archive)) {
         return archive;
       }
     }

@@ -85,7 +85,7 @@ final class Code implements Roots {
     Inode inode = Inode.of(entry);
     if (inode == null
         || (followsTree && jarsInTrees.contains(inode))
-        || !entry.canRead()
+        || !FileNames.canRead(entry)
         || !entries.add(inode)) {
       return null;
     }
@@ -116,7 +116,7 @@ final class Code implements Roots {
 
   private void addNamed(File named) throws IOException {
     File step = launch.start.newStepTo(named);
-    if (!named.exists()) {
+    if (Inode.of(named) == null) {
       deletions.noteAbsent(named);
     }
     addAsNamed(named, /* onClassPath= */ true);
@@ -133,7 +133,7 @@ final class Code implements Roots {
     Inode inode = Inode.of(root);
     if (inode == null || !inode.isFolder()) {
       addAsNamed(root, /* onClassPath= */ false);
-    } else if (root.canRead() && trees.add(inode)) {
+    } else if (FileNames.canRead(root) && trees.add(inode)) {
       AllCode reader = new AllCode();
       add(Tree.digest(root, inode, reader, launch.declared));
       followsTree = true;
@@ -278,7 +278,7 @@ final class Code implements Roots {
       jarsInTrees.add(inode);
       List<File> classPath = new ArrayList<>();
       for (File named : jar.manifest.classPathOfAnyLoader()) {
-        if (named.exists()) {
+        if (Inode.of(named) != null) {
           classPath.add(named);
         }
       }

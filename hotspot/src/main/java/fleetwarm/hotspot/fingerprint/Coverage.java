@@ -84,7 +84,7 @@ public final class Coverage {
   boolean hasArchiveNamed(String name) throws IOException {
     for (File archive : archiveFiles) {
       if (archive.getName().equals(name)
-          || (archive.isFile() && Archive.hasFileNamed(archive, name))) {
+          || (FileNames.isFile(archive) && Archive.hasFileNamed(archive, name))) {
         return true;
       }
     }

@@ -77,7 +77,7 @@ public final class Inode {
       if (length < 0) {
         return link;
       }
-      File target = new File(new String(Raw.bytes(text, (int) length), PATHS));
+      File target = new File(new String(Raw.bytes(text, (int) length), FileNames.CHARSET));
       return target.isAbsolute() ? target : new File(link.getParentFile(), target.getPath());
     } finally {
       Raw.UNSAFE.freeMemory(text);
@@ -92,7 +92,7 @@ public final class Inode {
 
   /** A path in C's form, which the caller frees. */
   static long allocate(File file) {
-    byte[] bytes = file.getPath().getBytes(PATHS);
+    byte[] bytes = file.getPath().getBytes(FileNames.CHARSET);
     long path = Raw.allocate(bytes.length + 1L);
     Raw.put(path, bytes);
     return path;

@@ -40,7 +40,7 @@ final class KeptFile implements CodeFile {
       kept = KEPT.get(inode);
     }
     isKept = kept != null;
-    file = kept != null ? kept : new RandomAccessFile(path, "r");
+    file = kept != null ? kept : FileNames.open(path);
     length = file.length();
   }
 

@@ -69,7 +69,7 @@ final class Manifest {
       if (named != null && named.isAbsolute()) {
         files.add(named);
       } else if (named != null) {
-        File real = path.getCanonicalFile();
+        File real = FileNames.canonical(path);
         File beside = new File(real.getParentFile(), named.getPath());
         if (isClassPath && named.getPath().contains("..")) {
           files.add(withoutDots(beside));

@@ -114,7 +114,7 @@ final class Tree {
       if (way.leadsToCode && way.parent != null) {
         reader.passed(way.file, way.named);
         if (way.first != way) {
-          files.add(Hashes.placed(way.place, Hash.of(way.first.place.getBytes(Inode.PATHS))));
+          files.add(Hashes.placed(way.place, Hash.of(way.first.place.getBytes(FileNames.CHARSET))));
         }
       }
     }
@@ -142,7 +142,7 @@ final class Tree {
       throws IOException {
     Inode named = Inode.at(file);
     Inode inode = named != null && named.isLink() ? Inode.of(file) : named;
-    if (named == null || inode == null || !file.canRead() || declared.leavesOut(inode)) {
+    if (named == null || inode == null || !FileNames.canRead(file) || declared.leavesOut(inode)) {
       return false;
     }
     boolean hasCode = false;

@@ -1,10 +1,12 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.fingerprint.FileNames;
 import fleetwarm.hotspot.fingerprint.Inode;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,7 +32,8 @@ final class CachedJars {
     String checked = System.clearProperty(STAMP);
     Inode cache = Inode.of(new File(folder, "fleetwarm.aot"));
     long stamp = cache == null ? 0 : stampOf(cache);
-    try (InputStream in = new FileInputStream(keyFile)) {
+    try (RandomAccessFile file = FileNames.open(keyFile);
+        InputStream in = new FileInputStream(file.getFD())) {
       key = new String(in.readAllBytes(), Charset.forName(System.getProperty("sun.jnu.encoding")));
     }
     for (String line : key.split("\n", 0)) {

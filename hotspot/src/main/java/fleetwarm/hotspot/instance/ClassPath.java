@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.wire.Wire;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
@@ -24,6 +25,7 @@ final class ClassPath {
   private static final String AGENT = "/agent.jar";
   private static final String BOOT_AGENT = "/boot" + AGENT;
   private static final String AOT_OPTION = "-XX:AOTCache=";
+  private static final char LOST_LETTER = 0xFFFD;
 
   private ClassPath() {}
 
@@ -43,11 +45,17 @@ final class ClassPath {
     }
     for (String option : VM.getRuntimeArguments()) {
       if (option.startsWith(AOT_OPTION) && option.endsWith("/fleetwarm.aot")) {
-        File folder = new File(option.substring(AOT_OPTION.length())).getParentFile();
+        File folder = cacheNamed(option.substring(AOT_OPTION.length())).getParentFile();
         cached = AotGuard.start(new File(folder, "fleetwarm.key"), loader, path);
       }
     }
     return cached;
+  }
+
+  /** The JDK's copy of an option lacks the letters that the locale does. */
+  private static File cacheNamed(String copy) {
+    return new File(
+        copy.indexOf(LOST_LETTER) < 0 ? copy : Raw.text(Raw.word(VmFlags.addressOf("AOTCache"))));
   }
 
   private static void takeAgentOff(BuiltinClassLoader loader, URLClassPath path) {

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Declared;
+import fleetwarm.hotspot.fingerprint.FileNames;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.wire.Alias;
 import fleetwarm.hotspot.wire.Environment;
@@ -85,7 +86,7 @@ final class Options {
     evidence.checkForJava();
     autoSeed &= !seed;
     for (File root : files.code()) {
-      if (unusablePath == null && !root.canRead()) {
+      if (unusablePath == null && !FileNames.canRead(root)) {
         throw new UsageException("--code needs a jar or a folder to read, not '" + root + "'");
       }
     }
@@ -129,8 +130,9 @@ final class Options {
     if (text.isEmpty()) {
       throw new UsageException(option + " needs a path");
     }
-    unusablePath = Arguments.isUsablePath(text) ? unusablePath : text;
-    return new File(text);
+    File file = FileNames.of(text);
+    unusablePath = file != null ? unusablePath : text;
+    return file != null ? file : new File(text);
   }
 
   private static Address address(String text) throws UsageException {

@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /**
  * Gives a file a path in ASCII, for a locale in which {@code java.io} would garble its own. Each
- * alias keeps a descriptor until the JVM exits.
+ * alias keeps a descriptor until it is dropped.
  */
 public final class Alias {
   private static final int OPENAT = 257;
@@ -26,6 +26,11 @@ public final class Alias {
   /** Creates the file if it is missing. */
   public static File toWrite(File file) throws IOException {
     return open(file, CREATE_TO_WRITE);
+  }
+
+  /** Closing one that {@link #of} gave releases no lock on the file. */
+  public static void drop(File alias) {
+    Linux.call(Linux.CLOSE, Integer.parseInt(alias.getName()), 0, 0);
   }
 
   private static File open(File file, int flags) throws IOException {
