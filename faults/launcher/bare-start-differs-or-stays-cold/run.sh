@@ -36,7 +36,7 @@ try() {
 set -- -p mods -m shop/shop.Main
 seed "$@"
 try "$@"
-try -Xlog:disable -Xshare:on -XX:SharedArchiveFile=own.jsa "$@"
+try '-Xlog:cds*=off,aot*=off' -Xshare:on -XX:SharedArchiveFile=own.jsa "$@"
 set -- -Xshare:on -XX:SharedArchiveFile=own.jsa -cp classes shop.Main
 seed "$@"
 try "$@"

@@ -8,8 +8,8 @@
 {{- $shrinks := false }}{{ $grows := false }}
 {{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
 {{- $shrinks = lt $count (int .spec.replicas) }}
-{{- /* Pods that an earlier upgrade has yet to add are not ready. */}}
-{{- $grows = gt $count (int .status.readyReplicas) }}
+{{- /* Pods that an earlier upgrade has yet to add are not ready, but those that it is stopping may be. */}}
+{{- $grows = gt $count (int (min .spec.replicas (int .status.readyReplicas))) }}
 {{- else }}
 {{- $grows = gt $volumes 0 }}
 {{- $kept := lookup "v1" "ConfigMap" $.Release.Namespace (print $name "-members") | dig "data" "count" $volumes | int }}

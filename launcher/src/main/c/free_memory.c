@@ -39,10 +39,14 @@ long long free_memory(void) {
   for (const char *group = format("%s%s", version.root, after(after(line, ':'), ':'));
        strlen(group) >= strlen(version.root); group = folder_of(group)) {
     const char *limit = read_file(format("%s/%s", group, version.limit), NULL);
-    long long left = atoll(limit) - atoll(read_file(format("%s/%s", group, version.usage), NULL)) +
-                     number_in(format("%s/memory.stat", group), version.unused_cache);
+    const char *statistics = format("%s/memory.stat", group);
+    long long used = atoll(read_file(format("%s/%s", group, version.usage), NULL)) -
+                     number_in(statistics, version.unused_cache);
+    // Only the first version tells of a group that lies above the container's.
+    long long outer = number_in(statistics, "hierarchical_memory_limit *");
     is_known |= *limit != 0;
-    if (MATCHES(limit, "[0-9]*") && left < least) least = left;
+    if (MATCHES(limit, "[0-9]*") && atoll(limit) - used < least) least = atoll(limit) - used;
+    if (outer > 0 && outer - used < least) least = outer - used;
   }
   return is_known && least > 0 ? least : 0;
 }

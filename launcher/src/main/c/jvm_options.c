@@ -66,7 +66,7 @@ static void note_for_agent(JvmOptions *jvm, const char *option, const char *valu
     jvm->never_collects = strchr(option, '+');
   } else if (MATCHES(option, "-XX:AllocateHeapAt=*")) {
     jvm->has_heap_in_file = *value;
-  } else if (MATCHES(option, "-XX:UseAVX=*")) {
+  } else if (MATCHES(option, "-XX:UseAVX=*", "-XX:UseSSE=[0-3]")) {
     jvm->sets_avx = true;
   } else if (MATCHES(option, "-XX:ReservedCodeCacheSize=*")) {
     jvm->code_cache_is_small = bytes_in(value) < LEAST_CODE_CACHE;
@@ -139,7 +139,10 @@ static void note_word(JvmOptions *jvm, const char *word) {
 
 // Takes a word of the command line or of JDK_JAVA_OPTIONS, where it may name a file of words.
 static void note_argument(JvmOptions *jvm, const char *word) {
-  if (jvm->program.count > 0 || !MATCHES(word, "@?*")) {
+  if (jvm->program.count == 0 && MATCHES(word, "--source* *")) {
+    // The system makes one word of the options in a script's "#!" line, and java splits it.
+    note_each(jvm, split_words(word, VARIABLE), note_argument);
+  } else if (jvm->program.count > 0 || !MATCHES(word, "@?*")) {
     note_word(jvm, word);
   } else if (word[1] == '@') {
     note_word(jvm, word + 1);

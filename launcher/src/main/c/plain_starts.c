@@ -16,6 +16,7 @@
 #include "files.h"
 #include "own_options.h"
 #include "processes.h"
+#include "words.h"
 
 enum { WAIT_FOR_A_NODE_S = 2, LONGEST_LIFE_S = 30, LONGEST_DELAY_MS = 50 };
 
@@ -63,7 +64,7 @@ bool has_no_key(const char *words) {
 static const char *service_of(const char *key_file) {
   List lines = split(is_file(key_file) ? read_file(key_file, NULL) : "", '\n');
   for (size_t i = 0; i < lines.count; i++) {
-    List parts = split(lines.items[i], ' ');
+    List parts = split_words(lines.items[i], OURS);
     if (parts.count == 4 && MATCHES(parts.items[0], "service", "service-reader")) {
       return parts.items[1];
     }

@@ -11,6 +11,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/auxv.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 // Only the JDK's commands have the first, and an old glibc may lack the others.
@@ -18,7 +19,30 @@ extern int JLI_Launch(void) __attribute__((weak));
 #pragma weak dladdr
 #pragma weak getauxval
 
-enum { OWN_WORDS = 3 };
+// Under LD_BIND_NOW, a program with no C library would not start for lack of these.
+#pragma weak calloc
+#pragma weak close
+#pragma weak dprintf
+#pragma weak execv
+#pragma weak free
+#pragma weak getenv
+#pragma weak memcmp
+#pragma weak open
+#pragma weak read
+#pragma weak readlink
+#pragma weak realloc
+#pragma weak realpath
+#pragma weak setitimer
+#pragma weak sigaction
+#pragma weak signal
+#pragma weak snprintf
+#pragma weak strchr
+#pragma weak strcmp
+#pragma weak strlen
+#pragma weak strrchr
+#pragma weak strstr
+
+enum { OWN_WORDS = 3, TIMERS = 3 };
 
 // musl gives a constructor no arguments. Returns NULL if it cannot read them all.
 static char *read_command_line(size_t *length) {
@@ -39,6 +63,23 @@ static char *read_command_line(size_t *length) {
   return NULL;
 }
 
+// Another preloaded library may have started a timer, which would outlive its handler.
+static void become(char *program, char **words) {
+  const int signals[TIMERS] = {
+      [ITIMER_REAL] = SIGALRM, [ITIMER_VIRTUAL] = SIGVTALRM, [ITIMER_PROF] = SIGPROF};
+  struct itimerval stopped = {0}, kept[TIMERS];
+  int is_handled[TIMERS];
+  for (int i = 0; i < TIMERS; i++) {
+    struct sigaction now;
+    is_handled[i] = sigaction(signals[i], NULL, &now) == 0 && now.sa_handler != SIG_DFL &&
+                    now.sa_handler != SIG_IGN && setitimer(i, &stopped, &kept[i]) == 0;
+  }
+  execv(program, words);
+  for (int i = 0; i < TIMERS; i++) {
+    if (is_handled[i]) setitimer(i, &kept[i], NULL);
+  }
+}
+
 static void hand_over(char *launcher, char *java) {
   size_t length, count = OWN_WORDS;
   char *line = read_command_line(&length);
@@ -48,7 +89,7 @@ static void hand_over(char *launcher, char *java) {
     words[1] = PRELOADED;
     words[2] = java;
     for (size_t at = 0; at < length; at += strlen(line + at) + 1) words[count++] = line + at;
-    execv(launcher, words);
+    become(launcher, words);
   }
   free(words);
   free(line);
