@@ -6,7 +6,7 @@
 
 **Cause.** The JVM stops if an agent lacks that module, so the launcher added it.
 
-**Fix.** Such a service runs as plain `java`, after one line, unless its limit names `java.instrument` or `java.se`, or its own options add the module. [With `-m`](main-module-gains-a-module.md) it is still added.
+**Fix.** Such a service runs as plain `java`, after one line, unless its limit names `java.instrument` or `java.se`, or its own options add the module. [A later fix](main-module-gains-a-module.md) starts the agent without the module.
 
 **Cost.** The service gets no shared code until the module is named.
 

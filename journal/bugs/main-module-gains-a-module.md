@@ -1,14 +1,13 @@
-# A service that is started with `-m` gains a module (open)
+# A service that was started with `-m` gained a module
 
 **Found by** a model, with [`--limit-modules`](limited-modules-gain-one.md).
 
-**Shows as.** The service finds `java.instrument` and its classes, where plain `java` has resolved neither.
+**Showed as.** The service found `java.instrument` and its classes, where plain `java` has resolved neither.
 
-**Cause.** A Java agent needs that module, so the launcher adds it.
+**Cause.** A Java agent needs that module, so the launcher added it.
 
-**What failed.** On Temurin 25.0.3, an agent without the module ends the JVM before its first instruction. A trial agent that took the module out of the boot layer's map hid it from `findModule`,
-but `Class.forName` still gave its classes, which the VM had loaded for the agent itself.
+**Fix.** The launcher adds no module any more. Where the service may lack it, [a native library starts the agent](../starting-without-a-module.md). So `--limit-modules`, and `-m` with an archive of classes, now get shared code too.
 
-**Left to try.** An agent in C. Running every such service as plain `java` would end the difference, and with it shared code for each modular service that does not name the module.
+**Cost.** None was found. Such a start was not timed.
 
-**Test.** `faults/launcher/main-module-gains-a-module`, an expected failure.
+**Test.** `faults/launcher/main-module-gains-a-module`, which failed before the fix. `bare-start-differs-or-stays-cold` demands shared code for such starts.

@@ -1,21 +1,13 @@
-# paths-outside-ascii-need-a-utf8-locale (open)
+# Paths outside ASCII needed a UTF-8 locale
 
 **Found by** a model.
 
-**Shows as.** In the C locale, --code refuses a path that has a letter outside ASCII, and the service runs as plain java.
+**Showed as.** In the C locale, `--code`, `--plugin-path` and `--not-code` refused a path with an accented letter, and the service ran as plain `java`. With such a letter in the key's path or the folder of `--aot`, no AOT cache was published, fetched or used, and `await` was not told of a plain seeder.
 
-Class: P (another broken promise)
+**Cause.** `java.io` encodes a path as ASCII in that locale.
 
-Takes: an unusual setting or program
+**Fix.** There the fingerprint takes names for UTF-8, and `FileNames` asks the kernel for what `java.io` cannot reach. The launcher starts a JVM of ours in `C.UTF-8` if its paths need that. The teller that the agent itself starts still has the service's locale.
 
-Promise: L13, an option's value may be any UTF-8 text, in any locale
+**Cost.** In the C locale, code with such a name inside a root now counts for the build, as it does in a UTF-8 locale.
 
-Shows: With LC_ALL=C, `--code` with an accented letter in its path is refused with a line that names the locale, and the service runs as plain java. The control in C.UTF-8 is right.
-
-Cause: The fingerprint walks files through `java.io.File`, which encodes a path as ASCII in this locale.
-
-Same mistake: `--plugin-path` and `--not-code`. The helpers that fetch or publish an AOT cache, or tell `await` of a failure, cannot read a key file with such a path.
-
-**Fix.** None yet.
-
-**Test.** `faults/launcher/paths-outside-ascii-need-a-utf8-locale`, which is expected to fail.
+**Test.** `faults/launcher/paths-outside-ascii-need-a-utf8-locale`, which failed before the fix. So did `faults/aot/prepare-needs-a-utf8-locale`.

@@ -1,6 +1,7 @@
 #!/bin/sh
 # A service with -m or with an archive of classes gains a module, loses a property for jars that main sets, or gets no shared code.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
 mkdir shop
 echo 'module shop { requires java.management; }' >module-info.java
 cat >shop/Main.java <<'END'
@@ -28,8 +29,7 @@ compile classes shop/Main.java
 
 try() {
   plain "$@"
-  instance shop.Main.mix "$@"
-  has_code || { echo "no shared code: $(cat got.err)" >>got; }
+  warm shop.Main.mix "$@"
   compare "$*"
 }
 
