@@ -16,4 +16,4 @@ The engine used `Instrumentation` for three things:
 
 The launcher uses the library only where the old way differs from plain `java`. Usual starts are as before. Giving them the library too would delete `boot/agent.jar` and most of `ClassPath`, but fixes no known bug.
 
-**What we got wrong at first.** `Native` looks up the JVM's symbols through the libraries that the boot loader has loaded. The JDK's library for agents had always been one, and now there could be none. `BareStart` loads `zip`.
+**What we got wrong at first.** `Native` looks up the JVM's symbols through the libraries that the boot loader has loaded. The JDK's library for agents had always been one, and now there could be none. `BareStart` loads `zip`. And an environment of JVMTI 1.0 may not lengthen the boot path of a running JVM.

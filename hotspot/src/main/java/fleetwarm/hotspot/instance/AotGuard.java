@@ -71,8 +71,7 @@ final class AotGuard {
   }
 
   /** Call it before main. Returns null if it has turned the cache off. */
-  static @Nullable CachedJars start(
-      File key, BuiltinClassLoader loader, URLClassPath path) {
+  static @Nullable CachedJars start(File key, BuiltinClassLoader loader, URLClassPath path) {
     try {
       CachedJars jars = new CachedJars(key);
       AotGuard guard = new AotGuard(loader, path, jars);

@@ -6,14 +6,14 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 /** Assembles calls of the JVM's tool interface, JVMTI. */
 public final class ToolInterface {
   private static final int GET_ENVIRONMENT = 6;
-  private static final int FIRST_VERSION = 0x30010000;
+  private static final int VERSION_1_2 = 0x30010200;
 
   private ToolInterface() {}
 
   /** Gives a new environment of a {@code JavaVM}, or jumps. */
   public static Word open(Procedure p, Word javaVm, Label failed) {
     Word place = p.buffer(Long.BYTES);
-    Word error = call(p, javaVm, GET_ENVIRONMENT, place, Word.of(FIRST_VERSION));
+    Word error = call(p, javaVm, GET_ENVIRONMENT, place, Word.of(VERSION_1_2));
     p.jumpUnlessZero(p.low(error, Integer.BYTES), failed);
     return p.load(place, 0);
   }
