@@ -4,7 +4,7 @@ import subprocess
 import threading
 import time
 
-from rig import BIN, FW, Link, cluster, local, main, must, need, pair, spawn, tool
+from rig import BIN, FW, Link, hidden_cluster, local, main, must, need, pair, spawn, tool
 import re
 
 
@@ -39,7 +39,7 @@ def message(stream):
 
 def case():
     cache = local(0, 1, 2)
-    cluster(cache)
+    hidden_cluster(cache)
     for i in range(3):
         Link(local(10 + i), local(i))
         Proxy(local(20 + i), local(i))

@@ -13,7 +13,7 @@ def wait_for(condition):
 
 
 def main():
-    r = Rig(3, disks=True)
+    r = Rig(3, proxies=True, disks=True)  # The members' names then turn clients away.
     c = Clients(r, "128m")
     for build in "running", "idle":
         (digest,) = c("publish", build, "r", 1, 100)
@@ -31,6 +31,8 @@ def main():
     print("an instance reaches only a node that says", r.get(0, "/ready"))
     retire = r.admin("retire", "--unused-for", f"{int(time.time() - began) + IDLE_SECONDS}s")
     print(f"expected its build, {fingerprint('running')}, to stay; got:\n{retire.stdout}{retire.stderr}")
+    if c("booted", "instance", 1000) != ["false"]:
+        could_not_run("the instance has reached a ready node")
     if f"retired {fingerprint('idle')}" not in retire.stdout:
         could_not_run("the control, a build that nobody asks for, stayed")
     return f"retired {fingerprint('running')}" in retire.stdout

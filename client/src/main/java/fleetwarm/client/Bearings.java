@@ -187,6 +187,11 @@ public final class Bearings {
     return all;
   }
 
+  synchronized boolean hasPlacedAMajority() {
+    Ways ways = ways();
+    return ways == null || ways.placeAMajority();
+  }
+
   /** Whether all members have answered since then, or else a majority. */
   synchronized boolean hasHeard(boolean all, long sinceNs) {
     Sender home = allegiance.home();

@@ -75,7 +75,10 @@ final class Directory implements Runnable {
   void learnIfDue(int stragglerMs) throws InterruptedException {
     synchronized (bearings) {
       learnSoonIfDue();
-      while (isAsking && !isNarrow && !bearings.hasHeard(/* all= */ false, beganNs)) {
+      while (isAsking
+          && !(isNarrow
+              ? bearings.hasPlacedAMajority()
+              : bearings.hasHeard(/* all= */ false, beganNs))) {
         bearings.wait();
       }
       long endNs = Clock.after(stragglerMs);

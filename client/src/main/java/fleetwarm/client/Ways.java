@@ -137,6 +137,10 @@ final class Ways {
     return possible;
   }
 
+  boolean placeAMajority() {
+    return members.size() - unplaced().size() >= home.roster().majority();
+  }
+
   private boolean isContentWith(Place place, String member) {
     return places.named(member).contains(place) || (!prefersNames && !place.isShared);
   }
