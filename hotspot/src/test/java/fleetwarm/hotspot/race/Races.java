@@ -58,7 +58,6 @@ public final class Races {
     Seeder seeder =
         new Seeder(
             new Seeder.Setup(
-                instrumentation,
                 List.of(),
                 new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true),
                 new Evidence(),
