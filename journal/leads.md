@@ -11,7 +11,6 @@ Model testers and authors left these. None has a script. The files in [reviews](
 
 ## Seeding
 
-- No single class owns a seeder's state inside the agent.
 - The small runtime's `--while` command outlives SIGKILL. A starter that forks is missed if its own code is hot, or if `--auto-seed` chose it. A JVM that cannot seed and has a slow clock needs `--run`. `await` notices a cut list of runs only if a run that it judges is the list's last. A named seeder ends only the first round.
 
 ## The cluster

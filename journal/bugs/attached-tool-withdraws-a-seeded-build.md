@@ -6,8 +6,8 @@
 
 **Cause.** [An attempt at another bug](entries-before-an-outside-class-stay.md) withdrew a build's code for any class from outside its roots.
 
-**Fix.** That attempt is undone.
+**Fix.** That attempt is undone. [Provisos](../provisos.md), which took its place, leave tools out.
 
-**Cost.** The other bug stays open.
+**Cost.** None.
 
 **Test.** `faults/fingerprint/attached-tool-withdraws-a-seeded-build`.

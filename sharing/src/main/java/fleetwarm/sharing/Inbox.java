@@ -4,6 +4,7 @@ import fleetwarm.claims.ClaimSource;
 import fleetwarm.codec.Blocks;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.Memory;
+import fleetwarm.protocol.Provisos;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -79,7 +80,11 @@ public final class Inbox {
   public void deliver(List<Offer> offers) {
     for (Offer offer : offers) {
       long bytes = Budget.bytesOf(offer.payload().remaining(), offer.parts().length);
-      if (budget.take(bytes)) {
+      if (offer.routine().equals(Provisos.ROUTINE)) {
+        ByteReader proviso = offer.payload();
+        Grade.read(proviso);
+        news.add(proviso.raw(proviso.remaining()));
+      } else if (budget.take(bytes)) {
         add(offer, bytes);
       } else {
         decline(offer);
@@ -136,7 +141,7 @@ public final class Inbox {
     wake.run();
   }
 
-  /** An {@link Arrival} or a {@link Signal}. */
+  /** An {@link Arrival}, a {@link Signal}, or the bytes of a proviso. */
   @Nullable Object poll() {
     Object next = news.poll();
     if (next instanceof Arrival) {

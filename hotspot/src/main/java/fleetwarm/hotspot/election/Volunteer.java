@@ -4,6 +4,7 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.protocol.Answer.Casting;
@@ -80,7 +81,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   }
 
   /** For a seeder. */
-  public void follow(Role seeder, long nowNs) {
+  public void follow(Role seeder, Standing standing, long nowNs) {
     if (!isChosen() || (progress != null && nowNs - dueNs < 0)) {
       return;
     }
@@ -89,15 +90,15 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     Role.Output output = seeder.output();
     Stance stance =
         progress.judge(output.methods(), output.hasMoreToCome(), CpuTime.ofProcessNs(), nowNs);
-    report(output.isComplete() ? Stance.DONE : stance, seeder.sharing());
-    if (stance == Stance.DONE) {
+    report(standing.stance(stance), seeder.sharing());
+    if (stance == Stance.DONE && standing.stance(stance) == stance) {
       seeder.hasHadTraffic();
     }
   }
 
   /** For a seeder that has done all that it does at its exit. */
-  public void finish(Role seeder) {
-    if (isChosen() && seeder.output().isComplete()) {
+  public void finish(Role seeder, Standing standing) {
+    if (isChosen() && standing.stance(Stance.QUIT) == Stance.DONE) {
       report(Stance.DONE, seeder.sharing());
     }
   }

@@ -49,7 +49,7 @@ public record Declared(List<File> code, List<File> plugins, List<File> notCode) 
     return false;
   }
 
-  private static File absolute(File file) {
+  static File absolute(File file) {
     return Manifest.withoutDots(
         file.isAbsolute() ? file : new File(Inode.currentFolder(), file.getPath()));
   }

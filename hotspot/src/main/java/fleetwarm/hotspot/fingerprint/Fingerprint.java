@@ -88,6 +88,11 @@ public final class Fingerprint implements Supplier<Hash> {
     return changed;
   }
 
+  /** Why an encoded {@link Proviso} keeps this JVM from the build's entries, or null. */
+  public @Nullable String objectionTo(byte[] proviso) {
+    return Proviso.decode(proviso).objection(launch);
+  }
+
   /** The jars of agents, and what they have put on the boot class path. */
   public List<File> toolJars() {
     return launch.toolJars();

@@ -96,6 +96,28 @@ public final class Launch {
     return entries;
   }
 
+  /**
+   * The top folder, the first root of each kind and the current folder: as named, and without
+   * links.
+   */
+  List<File> landmarks() throws IOException {
+    List<File> classPath = sortedClassPath();
+    File top = new File("/");
+    String modules = property("jdk.module.path").split(File.pathSeparator, -1)[0];
+    List<File> landmarks = new ArrayList<>();
+    for (File place :
+        List.of(
+            top,
+            classPath.isEmpty() ? top : inUserFolder(classPath.getFirst()),
+            modules.isEmpty() ? top : inUserFolder(new File(modules)),
+            declared.code().isEmpty() ? top : declared.code().getFirst(),
+            Inode.currentFolder())) {
+      landmarks.add(Declared.absolute(place));
+      landmarks.add(landmarks.getLast().getCanonicalFile());
+    }
+    return landmarks;
+  }
+
   /** The same classes have other shapes in a module. */
   boolean hasModulePath() {
     return !property("jdk.module.path").isEmpty();

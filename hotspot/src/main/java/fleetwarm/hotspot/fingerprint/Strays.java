@@ -25,6 +25,8 @@ public final class Strays {
   /** The archives that were covered at some look. */
   private final Set<File> archives = new HashSet<>();
 
+  private boolean hasMetATool;
+
   public Strays(Coverage coverage) {
     this.coverage = coverage;
   }
@@ -47,6 +49,22 @@ public final class Strays {
     }
     File folder = absolute.getParentFile();
     return adviceFor(file, folder != null && Archive.isCode(file.getName()) ? folder : file);
+  }
+
+  /**
+   * For the location of a stray. Null if it says nothing of the release: it was made at run time,
+   * or is an attached tool's, as any later one may be.
+   */
+  public @Nullable Proviso provisoFor(Location stray, String className) {
+    try {
+      Proviso proviso = hasMetATool ? null : Proviso.on(stray.file(), coverage.launch);
+      if (proviso != null && stray.isArchive()) {
+        hasMetATool = Manifest.of(stray.file()).attribute("Agent-Class").trim().equals(className);
+      }
+      return hasMetATool ? null : proviso;
+    } catch (IOException e) {
+      return null;
+    }
   }
 
   private @Nullable String adviceFor(File file, File root) {

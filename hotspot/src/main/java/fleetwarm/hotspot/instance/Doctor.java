@@ -4,6 +4,7 @@ import fleetwarm.client.CacheAdmin;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.Tripwires;
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Rehearsal;
 import fleetwarm.hotspot.vm.Conformance;
 import fleetwarm.hotspot.vm.VmFlags;
@@ -176,7 +177,10 @@ final class Doctor {
             options,
             build.withCoverage(),
             alone,
-            why -> refuse("this JVM cannot seed: " + why, "Change that, or let another JVM seed")),
+            new Standing(
+                (unable, why) ->
+                    refuse(
+                        "this JVM cannot seed: " + why, "Change that, or let another JVM seed"))),
         new Work.Wake(instance));
   }
 

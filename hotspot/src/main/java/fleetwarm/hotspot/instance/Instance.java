@@ -287,7 +287,6 @@ public final class Instance implements Runnable {
 
   /** For a seeder that finds that it can publish nothing. It tells {@code await} too. */
   void cannotSeed(String why) {
-    monitor.gaveUp();
     log.println("fleetwarm: not seeding: " + why);
     tellAwait(why);
   }

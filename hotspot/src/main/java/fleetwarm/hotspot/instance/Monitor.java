@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.fingerprint.Fingerprint;
-import fleetwarm.protocol.Census;
 import fleetwarm.sharing.ClientTransport;
 import java.io.PrintStream;
 import java.util.LinkedHashMap;
@@ -22,13 +21,15 @@ final class Monitor {
   /** Whatever has statistics. It is asked on the gate's thread. */
   interface Source {
     void addStatistics(Map<String, Number> statistics);
+
+    /** Gives "" if the instance is warm. */
+    String whyCold(Map<String, Number> statistics);
   }
 
   private volatile Map<String, Number> latest = Map.of("cache_reachable", 0, "warm", 0);
   private long dueNs = System.nanoTime() + PERIOD_NS;
   private @Nullable ClientTransport transport;
   private boolean seeding;
-  private volatile boolean hasGivenUp;
   private volatile boolean stopped;
 
   private final PrintStream log;
@@ -83,19 +84,13 @@ final class Monitor {
     Map<String, Number> statistics = new LinkedHashMap<>();
     source.addStatistics(statistics);
     statistics.put(INSTALLS, installsIn(statistics) + earlierInstalls);
-    String ofSeeder = hasGivenUp ? "cannot seed, as its standard error tells" : Census.SEEDING;
-    String cold = seeding ? ofSeeder : whyCold(statistics);
+    String cold = source.whyCold(statistics);
     statistics.put("warm", cold.isEmpty() ? 1 : 0);
     latest = statistics;
     stopped = false;
     if (transport != null) {
       transport.reportCold(cold);
     }
-  }
-
-  /** The seeder can publish nothing more. Any thread may call this. */
-  void gaveUp() {
-    hasGivenUp = true;
   }
 
   boolean hasReceivedCode() {
@@ -121,6 +116,8 @@ final class Monitor {
     long installed = installsIn(statistics);
     if (statistics.getOrDefault("revoked", 0).longValue() > 0) {
       return "is dropping its revoked code";
+    } else if (statistics.getOrDefault("other_release", 0).longValue() > 0) {
+      return "another release has seeded its build";
     } else if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
       return "most entries' claims fail";
     } else if (installed > 0) {

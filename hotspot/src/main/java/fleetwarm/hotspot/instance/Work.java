@@ -8,6 +8,7 @@ import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.protocol.Run;
@@ -17,7 +18,6 @@ import fleetwarm.sharing.Sharing;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,7 @@ final class Work implements Monitor.Source {
 
   private final Instance instance;
   private final ClientTransport transport;
+  private final Standing standing = new Standing(new Herald());
   private final Role role;
   private final Runnable wake;
   private final boolean seeds;
@@ -49,21 +50,18 @@ final class Work implements Monitor.Source {
     seeds = options.seed;
     wake = new Wake(instance);
     Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, NativeMemory.BUDGET_BYTES);
-    role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
+    role =
+        options.seed ? seeder(options, build, wiring) : new Receiver(wiring, build, instance.log);
   }
 
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
     Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
     transport.tell(division);
-    return new Seeder(setup(instance, options, build, division, new Unable()), wiring);
+    return new Seeder(setup(instance, options, build, division, standing), wiring);
   }
 
   static Seeder.Setup setup(
-      Instance instance,
-      Options options,
-      Fingerprint build,
-      Division division,
-      Consumer<String> unable) {
+      Instance instance, Options options, Fingerprint build, Division division, Standing standing) {
     return new Seeder.Setup(
         options.publicPatterns,
         build,
@@ -74,7 +72,7 @@ final class Work implements Monitor.Source {
         options.configFor(build),
         instance.java(),
         instance.log,
-        unable);
+        standing);
   }
 
   void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
@@ -85,7 +83,7 @@ final class Work implements Monitor.Source {
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
         if (volunteer != null && seeds) {
-          volunteer.follow(role, System.nanoTime());
+          volunteer.follow(role, standing, System.nanoTime());
         } else if (volunteer != null) {
           volunteer.watch(role.sharing(), System.nanoTime());
         }
@@ -99,7 +97,7 @@ final class Work implements Monitor.Source {
       } else if (!hasSatOut) {
         role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
         if (volunteer != null && seeds) {
-          volunteer.finish(role);
+          volunteer.finish(role, standing);
         }
       }
     } catch (OutOfMemoryError e) {
@@ -147,7 +145,7 @@ final class Work implements Monitor.Source {
       instance.log.println(
           "fleetwarm: this instance seeds no more, since its build is revoked. Restart it once that is lifted.");
     } else if (seeds) {
-      transport.reportRun(Run.State.FAILED, "its build was purged while it ran");
+      standing.reach(Run.State.FAILED, "its build was purged while it ran");
       instance.log.println(
           "fleetwarm: this instance seeds no more, since its build was purged. Restart it to seed anew.");
     }
@@ -171,13 +169,22 @@ final class Work implements Monitor.Source {
     role.addStatistics(statistics);
   }
 
-  private final class Unable implements Consumer<String> {
+  @Override
+  public String whyCold(Map<String, Number> statistics) {
+    return seeds ? standing.inCensus() : Monitor.whyCold(statistics);
+  }
+
+  /** Passes on what the standing has decided. */
+  private final class Herald implements Standing.Listener {
     @Override
-    public void accept(String why) {
-      transport.reportRun(Run.State.UNABLE, why);
-      instance.cannotSeed(why);
-      if (volunteer != null) {
-        volunteer.quit();
+    public void changed(Run.State state, String detail) {
+      if (state == Run.State.SEEDED) {
+        role.sharing().reportRun(state, detail); // It waits for the code to be saved.
+      } else {
+        transport.reportRun(state, detail);
+      }
+      if (state == Run.State.UNABLE) {
+        instance.cannotSeed(detail);
       }
     }
   }

@@ -22,15 +22,14 @@ public interface Role extends AutoCloseable {
    * @param methods how many it has published, but for the JDK's, which the agent's work makes hot
    *     too
    * @param hasMoreToCome whether it knows of hot code that is not saved yet
-   * @param isComplete whether it has saved all that is hot, on its evidence or at its exit
    */
-  record Output(int methods, boolean hasMoreToCome, boolean isComplete) {}
+  record Output(int methods, boolean hasMoreToCome) {}
 
   Sharing<World> sharing();
 
   /** Only a seeder is asked. */
   default Output output() {
-    return new Output(0, false, false);
+    return new Output(0, false);
   }
 
   /** Tells a chosen seeder that it has had its traffic, and has saved the code for that. */

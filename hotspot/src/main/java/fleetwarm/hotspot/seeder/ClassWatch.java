@@ -1,28 +1,36 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.fingerprint.Location;
+import fleetwarm.hotspot.fingerprint.Proviso;
 import fleetwarm.hotspot.fingerprint.Strays;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Definitions.Definition;
 import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.LoadedClasses;
+import java.io.File;
 import java.util.HashSet;
+import java.util.Queue;
 import java.util.Set;
 
 /**
  * Looks at the file of each class that the service loads. At the first that is no part of the
- * build, it makes the seeder fail. It names further ones on standard error.
+ * build, it makes the seeder fail. It names further ones on standard error, and makes a {@link
+ * Proviso} of each.
  */
 final class ClassWatch {
   private static final int MOST_TOLD = 10;
+  private static final int MOST_PROVISOS = 256;
   private static final String OUR_AGENT = "fleetwarm.hotspot.agent.";
 
   private final Seeder.Setup setup;
   private final Strays strays;
   private final Set<String> told = new HashSet<>();
+  private final Set<File> provided = new HashSet<>();
+  private final Queue<Proviso> provisos;
   private boolean sawUnnamed;
 
-  ClassWatch(Seeder.Setup setup) {
+  ClassWatch(Seeder.Setup setup, Queue<Proviso> provisos) {
+    this.provisos = provisos;
     this.setup = setup;
     strays = new Strays(setup.build().coverage());
     lookAtLoaded();
@@ -81,7 +89,7 @@ final class ClassWatch {
         || isJdks(url)
         || Location.isMadeUp(url)
         || name.startsWith(OUR_AGENT)
-        || told.size() == MOST_TOLD) {
+        || provided.size() == MOST_PROVISOS) {
       return;
     }
     Location location = Location.of(url);
@@ -89,10 +97,16 @@ final class ClassWatch {
     if (advice != null || location.isArchive()) {
       judged.add(url);
     }
-    if (advice != null && told.add(advice)) {
+    if (advice != null && provided.add(location.file())) {
+      Proviso proviso = strays.provisoFor(location, name);
+      if (proviso != null) {
+        provisos.add(proviso);
+      }
+    }
+    if (advice != null && told.size() < MOST_TOLD && told.add(advice)) {
       String why = "it has loaded a class from outside its build: ".concat(advice);
       if (told.size() == 1) {
-        setup.unable().accept(why);
+        setup.standing().giveUp(why);
       } else {
         setup.log().println("fleetwarm: not seeding: ".concat(why));
       }

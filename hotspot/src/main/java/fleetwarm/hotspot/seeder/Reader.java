@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
+import fleetwarm.hotspot.fingerprint.Proviso;
 import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.heritage.Testator;
 import fleetwarm.hotspot.install.OwnCode;
@@ -45,6 +46,7 @@ final class Reader implements Runnable {
 
   final Heir heir;
   final Testator testator;
+  final Queue<Proviso> provisos = new ConcurrentLinkedQueue<>();
   final Refusals refusals = new Refusals();
   final AtomicLong compiles = new AtomicLong();
   final AtomicLong busyNs = new AtomicLong();
@@ -118,8 +120,8 @@ final class Reader implements Runnable {
     if (!VmFlags.isOn("BackgroundCompilation")) {
       // This thread would wait for C2, while C2 waits for it.
       setup
-          .unable()
-          .accept("its threads wait for C2, as under -Xbatch or -Xcomp. Leave that option out");
+          .standing()
+          .giveUp("its threads wait for C2, as under -Xbatch or -Xcomp. Leave that option out");
       return;
     }
     try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null, heir);
@@ -133,12 +135,12 @@ final class Reader implements Runnable {
       UnsupportedJvm cause = UnsupportedJvm.behind(e);
       if (cause != null) {
         setup
-            .unable()
-            .accept("this JVM is not supported: " + cause.getMessage() + ". " + cause.remedy);
+            .standing()
+            .giveUp("this JVM is not supported: " + cause.getMessage() + ". " + cause.remedy);
       } else {
         // The reason goes to the cache, and a message may quote a path or a value.
         setup.log().println("fleetwarm: " + e);
-        setup.unable().accept(e.getClass().getName());
+        setup.standing().giveUp(e.getClass().getName());
       }
     } finally {
       hasMoreToCome = false;
@@ -158,11 +160,11 @@ final class Reader implements Runnable {
       File changed = setup.build().changedFile();
       if (changed != null) {
         String why = "its code's files changed as it started, so no instance has its build";
-        setup.unable().accept(why + ". If " + changed + " is no part of it, add --not-code");
+        setup.standing().giveUp(why + ". If " + changed + " is no part of it, add --not-code");
         return;
       }
       session = session.renewedIfStale();
-      ClassWatch classes = new ClassWatch(setup);
+      ClassWatch classes = new ClassWatch(setup, provisos);
       Schedule schedule = new Schedule(profiling, setup.division());
       long trips = Tripwires.trips();
       boolean wasFinishing = false;

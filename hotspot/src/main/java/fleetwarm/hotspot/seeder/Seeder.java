@@ -10,10 +10,13 @@ import fleetwarm.hotspot.heat.Survey;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.protocol.Provisos;
 import fleetwarm.protocol.Run.State;
+import fleetwarm.sharing.Compiled;
 import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
@@ -24,20 +27,18 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes what C2 compiles, and again when C2 replaces it. It takes no code from the cache: a
  * method that runs shared code collects no profile, and its callers would be compiled the worse.
  */
-public final class Seeder implements Role {
+public final class Seeder implements Role, Observer<World> {
   /**
    * How a seeder is set up.
    *
    * @param awaitsOperator whether it has a name, and no evidence but the operator's word
    * @param java a command that runs a class of ours, but for its name
-   * @param unable is told why the seeder can publish nothing more, on any thread
    */
   public record Setup(
       List<String> publicPatterns,
@@ -49,9 +50,11 @@ public final class Seeder implements Role {
       Callable<CacheClient.Config> config,
       List<String> java,
       PrintStream log,
-      Consumer<String> unable) {}
+      Standing standing) {}
 
   private static final long REPORT_NS = 250_000_000;
+  private static final long LONGEST_STOP_NS = 30_000_000_000L;
+  private static final String STOPPED = "its compilers have stopped, as the code cache is full";
   private static final int MAX_LISTED = 40;
   private static final long SAVE_MS = 20_000;
   private static final long LAST_COMPILES_MS = 120_000;
@@ -63,6 +66,7 @@ public final class Seeder implements Role {
 
   private final Setup setup;
   private final Sharing<World> sharing;
+  private final Standing standing;
   private final Reader reader;
   private final Thread thread;
   private final Witness witness;
@@ -75,24 +79,22 @@ public final class Seeder implements Role {
   private int leftToOthers;
   private boolean askedToDrain;
   private boolean hasLastMap;
-  private boolean isSeeded;
-  private boolean gaveUp;
+  private boolean isOfAnotherRelease;
+  private long compiledAtNs = System.nanoTime();
   private long nextReportNs = System.nanoTime();
 
   public Seeder(Setup setup, Sharing.Wiring wiring) {
     this.setup = setup;
+    standing = setup.standing;
     World unread = new World(new Vm(new Loaders()));
     sharing =
         Sharing.start(
-            Ledger.ofLastingClaims(unread, new JvmClaims()),
-            new Observer<>() {},
-            wiring,
-            System.nanoTime());
+            Ledger.ofLastingClaims(unread, new JvmClaims()), this, wiring, System.nanoTime());
     reader = new Reader(setup, wiring.wake());
     thread = new Thread(reader, "fleetwarm-reader");
     thread.setDaemon(true);
     thread.start();
-    witness = new Witness(setup.evidence, setup.java, sharing);
+    witness = new Witness(setup.evidence, setup.java, sharing, standing);
     aot = new AotTraining(setup.build, setup.config, setup.log);
   }
 
@@ -103,13 +105,24 @@ public final class Seeder implements Role {
 
   @Override
   public Output output() {
-    boolean isSaved = isAllSaved();
     return new Output(
         serviceMethods,
-        !isSaved || Steering.backlog() > 0 || reader.hasMoreToCome() || setup.estate.isBusy(),
-        !published.isEmpty()
-            && (isSeeded
-                || (reader.complete && !reader.isCutShort && reader.sawServiceCode && isSaved)));
+        !isAllSaved()
+            || Steering.backlog() > 0
+            || Steering.isStopped()
+            || reader.hasMoreToCome()
+            || setup.estate.isBusy());
+  }
+
+  /** Its entries would reach that other release, and none of its own. */
+  @Override
+  public void provided(byte[] proviso) {
+    String objection = setup.build.objectionTo(proviso);
+    if (objection != null) {
+      isOfAnotherRelease = true;
+      standing.giveUp(objection);
+      reader.finish(0);
+    }
   }
 
   @Override
@@ -127,14 +140,15 @@ public final class Seeder implements Role {
     for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
     }
+    // A build without entries has none to keep from other releases.
+    while (sharing.routineCount() > 0 && !reader.provisos.isEmpty()) {
+      publishFirst(Provisos.ROUTINE, new ProvisoEntry(reader.provisos.remove()), nowNs);
+    }
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
       aot.reap();
-      if (reader.starved && !gaveUp && !isSeeded) {
-        gaveUp = true;
-        setup.unable().accept("the heap was full. Give the seeder a larger one");
-      }
+      checkHealth(nowNs);
       if (thread.isAlive() && !reader.isFinishing()) {
         publish(survey.draw(/* isLast= */ isDrained && !hasLastMap), nowNs);
         hasLastMap |= isDrained;
@@ -148,6 +162,21 @@ public final class Seeder implements Role {
     return Math.min(nextReportNs - nowNs, survey.work(nowNs));
   }
 
+  /** A chosen seeder mostly gets no evidence, and would keep its place for good. */
+  private void checkHealth(long nowNs) {
+    compiledAtNs = Steering.isStopped() ? compiledAtNs : nowNs;
+    if (!standing.isOpen()) {
+      return;
+    }
+    if (reader.starved) {
+      standing.giveUp("the heap was full. Give the seeder a larger one");
+    } else if (!thread.isAlive() && !reader.isFinishing() && !reader.starved) {
+      standing.giveUp("the thread that reads C2's code has ended");
+    } else if (nowNs - compiledAtNs > LONGEST_STOP_NS) {
+      standing.reach(State.FAILED, STOPPED);
+    }
+  }
+
   /** What is saved is not kept here, so C2 must make it all again. */
   private void startOver() {
     setup.log.println("fleetwarm: the build was retired, so this seeder compiles its code again");
@@ -159,30 +188,32 @@ public final class Seeder implements Role {
     survey.forgetMaps();
     askedToDrain = false;
     hasLastMap = false;
-    isSeeded = false;
+    standing.startOver();
   }
 
   /** With evidence, C2 compiles all that is hot. When that is saved, the final note follows. */
   private void advance(String evidence, boolean isDrained) {
     boolean isSaved = isAllSaved();
-    if (evidence.isEmpty() || isSeeded) {
+    if (evidence.isEmpty() || !standing.isOpen()) {
       return;
     }
     if (Steering.isStopped()) {
-      sharing.reportRun(State.FAILED, "its compilers have stopped, as the code cache is full");
+      standing.reach(State.FAILED, STOPPED);
     } else if (!askedToDrain && !reader.drains) {
       askedToDrain = true;
       reader.drains = true;
     } else if (aot.isDone() && isDrained && isSaved && !setup.estate.isBusy()) {
-      isSeeded = true;
       reportFinal(evidence);
     } else if (sharing.hasLostPublishes()) {
-      sharing.reportRun(State.FAILED, "not all of its code could be saved");
+      standing.reach(State.FAILED, "not all of its code could be saved");
     }
   }
 
   /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
   private void publish(Reader.Finished finished, long nowNs) {
+    if (isOfAnotherRelease) {
+      return;
+    }
     String routine = finished.entry().routine().toString();
     int number = sharing.number(routine);
     if (published.get(number)
@@ -200,6 +231,7 @@ public final class Seeder implements Role {
       serviceMethods++;
     }
     published.set(number);
+    standing.madeCode();
     survey.add(finished.compileId(), finished.entry().image().symbols()[0]);
   }
 
@@ -207,11 +239,15 @@ public final class Seeder implements Role {
   private void publish(@Nullable HeatMap map, long nowNs) {
     if (map != null) {
       reader.testator.hear(map);
-      int number = sharing.number(HeatMap.ROUTINE);
-      int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
-      sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
-      unsaved.set(number);
+      publishFirst(HeatMap.ROUTINE, map, nowNs);
     }
+  }
+
+  private void publishFirst(String routine, Compiled<World> content, long nowNs) {
+    int number = sharing.number(routine);
+    int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+    sharing.publish(number, content, grade, Integer.MAX_VALUE, nowNs);
+    unsaved.set(number);
   }
 
   private boolean isAllSaved() {
@@ -227,18 +263,21 @@ public final class Seeder implements Role {
     boolean leaves = succeeds && setup.evidence.mayBeAnotherProgram();
     String evidence = "";
     if (leaves) {
-      sharing.reportRun(State.LEFT, setup.evidence.source());
+      standing.reach(State.LEFT, setup.evidence.source());
     } else {
       evidence = lastEvidence(succeeds);
     }
     witness.close();
-    boolean owesCode = evidence.isEmpty() ? reader.hasHeldC2() : !isSeeded;
+    boolean owesCode = evidence.isEmpty() ? reader.hasHeldC2() : !standing.isSeeded();
     reader.isCutShort = evidence.isEmpty() && owesCode && (leaves || !succeeds);
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
     publish(survey.draw(/* isLast= */ true), System.nanoTime());
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
+    if (reader.complete && !reader.isCutShort && reader.sawServiceCode && isAllSaved()) {
+      standing.completed();
+    }
     if (!problem.isEmpty()) {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
@@ -263,20 +302,20 @@ public final class Seeder implements Role {
     String evidence =
         succeeds && setup.evidence.isBatch() ? setup.evidence.source() : witness.listen();
     if (evidence.isEmpty()) {
-      sharing.reportRun(State.ENDED, setup.evidence.source());
+      standing.reach(State.ENDED, setup.evidence.source());
     } else if (!succeeds && !ending.isSignalled()) {
-      sharing.reportRun(State.FAILED, "it failed before its code was saved");
+      standing.reach(State.FAILED, "it failed before its code was saved");
     }
     return evidence;
   }
 
   private void conclude(String evidence) {
     if (!reader.complete && (!askedToDrain || reader.drains)) {
-      sharing.reportRun(State.FAILED, "it ended before all that is hot was compiled");
+      standing.reach(State.FAILED, "it ended before all that is hot was compiled");
     } else if (!isAllSaved()) {
-      sharing.reportRun(State.FAILED, "it ended before all of its code was saved");
+      standing.reach(State.FAILED, "it ended before all of its code was saved");
     } else if (setup.evidence.isBatch() && !reader.sawServiceCode) {
-      sharing.reportRun(State.FAILED, "it exited with 0, but none of its own code was hot");
+      standing.reach(State.FAILED, "it exited with 0, but none of its own code was hot");
     } else {
       reportFinal(evidence);
     }
@@ -284,12 +323,12 @@ public final class Seeder implements Role {
 
   private void reportFinal(String evidence) {
     if (!reader.sawServiceCode && ChildJvms.exist()) {
-      sharing.reportRun(
+      standing.reach(
           State.FAILED,
           "none of its own code was hot, and it has started another JVM, which runs as plain java."
               + " Run the service in the first JVM, or start the other one with fleetwarm");
     } else {
-      sharing.reportRun(State.SEEDED, evidence);
+      standing.reach(State.SEEDED, evidence);
     }
   }
 

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.wire.Child;
 import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.protocol.Run.State;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class Witness {
   private final Evidence evidence;
   private final Sharing<?> sharing;
+  private final Standing standing;
   private @Nullable Child child;
   private String heard = "";
 
   /** Starts the child. {@code java} is a command that runs a class of ours, but for its name. */
-  Witness(Evidence evidence, List<String> java, Sharing<?> sharing) {
+  Witness(Evidence evidence, List<String> java, Sharing<?> sharing, Standing standing) {
+    this.standing = standing;
     this.evidence = evidence;
     this.sharing = sharing;
     List<String> command = new ArrayList<>();
@@ -52,7 +55,7 @@ final class Witness {
     if (heard.isEmpty()) {
       if (status == 0 || sharing.isVouchedFor()) {
         heard = status == 0 ? evidence.source() : Evidence.OPERATOR;
-        sharing.reportRun(State.SAVING, heard);
+        standing.reach(State.SAVING, heard);
       } else if (status == Child.UNKNOWN) {
         fail("ended with an unknown status, as by a signal");
       } else if (status != Child.RUNNING) {
@@ -69,7 +72,7 @@ final class Witness {
 
   private void fail(String how) {
     String who = evidence.requests() > 0 ? "the reader of its --counter " : "its --while command ";
-    sharing.reportRun(State.FAILED, who + how);
+    standing.reach(State.FAILED, who + how);
   }
 
   void close() {

@@ -5,8 +5,10 @@ import fleetwarm.client.Estate;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Sharing;
@@ -42,8 +44,7 @@ public final class Races {
     System.out.println("installs: " + installs);
   }
 
-  private static Draft seed(Instrumentation instrumentation) throws Exception {
-    OneEntryCache cache = new OneEntryCache(null);
+  static Fingerprint build() {
     Launch launch =
         new Launch(
             System.getProperties(),
@@ -51,6 +52,11 @@ public final class Races {
             List.of(),
             new Declared(List.of(), List.of(), List.of()),
             Long.MAX_VALUE);
+    return new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true);
+  }
+
+  private static Draft seed(Instrumentation instrumentation) throws Exception {
+    OneEntryCache cache = new OneEntryCache(null);
     Callable<CacheClient.Config> noNodes =
         () -> {
           throw new IllegalStateException("there are no nodes");
@@ -59,7 +65,7 @@ public final class Races {
         new Seeder(
             new Seeder.Setup(
                 List.of(),
-                new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true),
+                build(),
                 new Evidence(),
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
@@ -67,7 +73,12 @@ public final class Races {
                 noNodes,
                 List.of(),
                 System.err,
-                why -> fail(Thread.currentThread(), new IllegalStateException(why))),
+                new Standing(
+                    (state, why) -> {
+                      if (state == State.UNABLE) {
+                        fail(Thread.currentThread(), new IllegalStateException(why));
+                      }
+                    })),
             new Sharing.Wiring(cache, () -> {}));
     Copy copy = new Copy();
     while (cache.entry == null) {

@@ -28,7 +28,8 @@ final class Storm {
 
   /** Returns how many installs it has waited for. Others race with an upset. */
   int run() throws Exception {
-    Receiver receiver = new Receiver(new Sharing.Wiring(cache, () -> {}));
+    Receiver receiver =
+        new Receiver(new Sharing.Wiring(cache, () -> {}), Races.build(), System.err);
     repeat("receiver", 100_000, () -> receiver.work(System.nanoTime() + FAR_NS));
     repeat("caller", 10_000, () -> current.checkRoughly());
     repeat("collector", 20_000_000, System::gc);

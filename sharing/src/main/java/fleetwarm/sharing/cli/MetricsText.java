@@ -17,6 +17,7 @@ public final class MetricsText {
           "waiting",
           "warm",
           "revoked",
+          "other_release",
           "publishes_queued",
           "publishes_spooled",
           "entries_held_bytes",

@@ -1,0 +1,80 @@
+package fleetwarm.hotspot.role;
+
+import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Run.State;
+import fleetwarm.protocol.Stance;
+
+/**
+ * How a seeder stands. Its parts say what has happened, and only this class says what follows: the
+ * note for {@code await}, the bid, and the words for {@code status} and the metrics. It does no
+ * I/O. Any thread may call it.
+ */
+public final class Standing {
+  /** Hears each new state of the note, in order. */
+  public interface Listener {
+    void changed(State state, String detail);
+  }
+
+  private final Listener listener;
+  private State state = State.WAITING;
+  private boolean hasCode;
+  private boolean isComplete;
+
+  public Standing(Listener listener) {
+    this.listener = listener;
+  }
+
+  /** Only a state that outranks the present one counts, and no run that is over gets seeded. */
+  public synchronized void reach(State next, String detail) {
+    if (next.compareTo(state) < 0 && (next != State.SEEDED || isOpen())) {
+      state = next;
+      listener.changed(next, detail);
+    }
+  }
+
+  /** It can publish nothing more. */
+  public void giveUp(String why) {
+    reach(State.UNABLE, why);
+  }
+
+  /** It has an entry for some method. */
+  public synchronized void madeCode() {
+    hasCode = true;
+  }
+
+  /** At its exit it has saved all of the service that is hot, with or without evidence. */
+  public synchronized void completed() {
+    isComplete = true;
+  }
+
+  /** Its build was retired, with all that it had saved. */
+  public synchronized void startOver() {
+    state = state == State.SEEDED ? State.SAVING : state;
+    hasCode = false;
+  }
+
+  /** Whether the final note may still come. */
+  public synchronized boolean isOpen() {
+    return state.compareTo(State.SAVING) >= 0;
+  }
+
+  public synchronized boolean isSeeded() {
+    return state == State.SEEDED;
+  }
+
+  /** The bid, which is the guess from its output unless more is known. */
+  public synchronized Stance stance(Stance guess) {
+    if (state == State.UNABLE || state == State.FAILED) {
+      return Stance.QUIT;
+    }
+    return hasCode && (isSeeded() || isComplete) ? Stance.DONE : guess;
+  }
+
+  /** What the nodes count it as. */
+  public synchronized String inCensus() {
+    if (state == State.UNABLE) {
+      return "cannot seed, as its standard error tells";
+    }
+    return state == State.FAILED ? "has failed to seed" : Census.SEEDING;
+  }
+}
