@@ -1,8 +1,15 @@
-# C1 forgets a failed resolution (open)
+# C1 forgot a failed resolution
 
 **Found by** a model developer, when `tripwire-misses-inlined-code` answered wrongly in two of ten runs under load.
 
-**Cause.** The log showed that the tripwire had discarded all three pieces of shared code. The instance then asked C1 for one method, which called a namesake and so might recurse. C1's code
-ignored the failure. Plain `java` does the same with `-Xbatch -XX:Tier0InvokeNotifyFreqLog=0 -XX:Tier3InvocationThreshold=10`, so it is HotSpot's, and a matter of when a method is compiled.
+**Showed as.** One thread had failed to load a class that another had loaded. A call that must then fail for good went through.
 
-**Tests.** The namesake was an accident of that case, and has another name now. `faults/claims/c1-forgets-a-failed-resolution` keeps it, and is expected to fail.
+**Cause.** HotSpot's C1 finds the class by its name, and ignores the failure on record. Plain `java` shows that once C1 has compiled the method. An instance asked C1 at once for a method that had lost its shared code and called a namesake, as it might recur.
+
+**Fix.** That request is gone. A deep recursion [waits for code](dropped-code-overflows-a-recursion.md) by now, so such a method goes to C1 after the usual number of calls.
+
+**Cost.** Such a method is interpreted for up to 200 more calls.
+
+**Left.** A method that is called often enough meets this fault of C1's, as under plain `java`.
+
+**Test.** `faults/claims/c1-forgets-a-failed-resolution`, which failed while it was open.

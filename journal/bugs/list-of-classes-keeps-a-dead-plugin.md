@@ -12,4 +12,6 @@
 
 **Cost.** An allocation that fails for good during a hold takes a second round of collections, and first waits for that hold. It waits for about 10 s at most, as the holder may need one of its locks. An allocation outside a thread's buffer runs a few more instructions. None of this was timed.
 
+**Left.** The holder cannot wait for itself. If its own allocation fails, it gives up as with a full heap, and a seeder stops seeding. That error is not reported, so the service runs on.
+
 **Test.** `faults/seeder/list-of-classes-keeps-a-dead-plugin`, which failed while it was open.

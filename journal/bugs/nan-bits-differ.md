@@ -1,14 +1,25 @@
-# The bits of a NaN differ (open)
+# The bits of a NaN differed
 
 **Found by** a model tester. e0f0cbc has it too.
 
-**Shows as.** Two NaNs with different bits meet in a sum or product, and a fresh instance's result has the other one's bits. Plain `java` changes its answer too, once the method is hot. The language allows either.
+**Showed as.** Two NaNs with different bits met in a sum or product, and a fresh instance's result had the other one's bits. Plain `java` changes its answer too, once the method is hot. The language allows either.
 
-**Cause.** The processor keeps the first operand's NaN. C2 swaps operands as it matches instructions and allocates registers.
+**Cause.** The processor keeps the first operand's NaN, and C2 swaps operands. It also drops `x * 1`, `x / 1`, `x - 0` and a conversion there and back, each of which quiets a signalling NaN in the interpreter.
 
-**What failed.** A seeder refused each compile that had parsed a sum or product of floats. The case then passed, and a seeder of `javac` lost only 6 of 1,840 methods. It was not kept, as hardly any code that
-computes with floats would be shared.
+**Fix.** In a seeder, `record/NanChecks` adds a test after each instruction of floating-point arithmetic. A NaN drops the code, and the interpreter computes it again. Where the seeder itself has met a NaN, C2 compiles as usual and the entry is refused.
 
-**Left to try.** A test for NaN after each such instruction, which traps to the interpreter. [The small runtime](../linking.md#nans-and-messages) tests each result so. In C2 that takes a hook in the parser, and would keep such loops from being vectorized.
+**What failed.** Refusing each compile with a sum or product of floats passed the case, but hardly any code that computes with floats would be shared.
 
-**Test.** `faults/claims/nan-bits-differ`, which is expected to fail.
+**Cost.** Such loops are no longer vectorized in shared code, nor in a seeder. These are the nanoseconds of CPU time for 1,024 doubles in a seeder, each the best of 25 rounds in one run on busy cores:
+
+| Loop | Before | After |
+| --- | --- | --- |
+| `b[i] = a[i] * 0.5 + b[i] * 0.25` | 151 | 881 |
+| A dot product | 602 | 793 |
+| The length of a path, with a square root | 2,496 | 2,795 |
+
+So such arithmetic counts as a handicap, and an instance hands that code over to its own compilers if it takes 0.8% of the time.
+
+**Left.** The JVM's own compilers still change the bits, as under plain `java`.
+
+**Test.** `faults/claims/nan-bits-differ`, and `faults/claims/nans-keep-their-bits` with eleven kinds of arithmetic. Both fail without the fix.

@@ -1,8 +1,6 @@
 import java.util.concurrent.locks.LockSupport;
 
-/**
- * For Late.java. It calls a namesake, so an instance gives it to C1 as soon as its code is lost.
- */
+/** For Late.java. It calls a namesake, so an instance takes it for a recursion. */
 public class Prices implements java.util.function.IntFunction<String> {
   @Override
   public String apply(int coupons) {

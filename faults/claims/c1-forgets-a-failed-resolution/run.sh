@@ -1,5 +1,5 @@
 #!/bin/sh
-# C1 compiles a call whose class has failed to resolve as if it had not, and an instance can ask C1 sooner than plain java does.
+# C1 compiles a call whose class has failed to resolve as if it had not, so an instance must not ask C1 sooner than plain java does.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 export FLEETWARM_OPTIONS='--plugin-path plugin'

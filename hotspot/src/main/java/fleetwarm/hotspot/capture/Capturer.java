@@ -81,6 +81,9 @@ public final class Capturer {
     if (routine == null) {
       throw origins.refusalOf(compilation.method().holder.mirror(), false);
     }
+    if (compilation.computesNans()) {
+      throw new Refusal(Reason.INTRINSIC, "it computes with NaNs, whose bits C2 may change");
+    }
     if (usesVectorApi(compilation)) {
       throw new Refusal(Reason.INTRINSIC, "it uses the Vector API");
     }

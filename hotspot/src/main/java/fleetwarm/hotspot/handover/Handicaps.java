@@ -40,6 +40,9 @@ final class Handicaps {
   /** Only it may know a private object's address and class. */
   private static final int OBJECT_BYTES = 100;
 
+  /** Only it may compute without a test for NaN, and so with vectors. */
+  private static final int FLOATING_BYTES = 50;
+
   private static final String[] IMMUTABLE = {"List12", "ListN", "Set12", "SetN", "Map1", "MapN"};
 
   private Handicaps() {}
@@ -53,6 +56,7 @@ final class Handicaps {
       balance += VmClass.isProxy(holder) ? PROXY_BYTES : 0;
       if (method.codeSize() > 0 && holder.getClassLoader() != null && VmClass.isLinked(holder)) {
         Bytecode code = method.bytecode();
+        balance += (long) FLOATING_BYTES * code.floatingOperations();
         for (VmSite site : code.sites()) {
           balance += site.isResolved() ? weightOf(site, code, method, vm) : 0;
         }

@@ -83,14 +83,7 @@ final class CompiledStores {
     jumpIfKnown(p, p.variable(state), Unpublished.STATE_METHOD, Unpublished.STATE_CALLER, usual);
     Word object = Kits.argumentOf(p, kit, 1);
     jumpIfNoClass(p, object, usual);
-    Word hasTrapped =
-        p.call(
-            Libjvm.symbol(Unexported.COMPILE_TOO_MANY_TRAPS),
-            p.load(kit, Unpublished.PARSE_COMPILE),
-            p.load(state, Unpublished.STATE_METHOD),
-            p.load(state, Unpublished.STATE_BCI, 4),
-            Word.of(VmTables.constant("Deoptimization::Reason_null_assert")));
-    p.jumpUnlessZero(p.low(hasTrapped, 1), call);
+    p.jumpUnlessZero(Kits.hasMissedZero(p, kit), call);
     trapIfClass(p, kit, object);
     p.jumpIfZero(p.low(p.call(Libjvm.symbol(Unexported.GRAPH_KIT_STOPPED), kit), 1), usual);
     p.give(Word.ONE);
@@ -105,9 +98,7 @@ final class CompiledStores {
     Word klass = Kits.classOf(p, kit, valueOf(p, Unexported.CI_ENV_CLASS_KLASS));
     Word isClass =
         p.call(Libjvm.symbol(Unexported.GRAPH_KIT_GEN_INSTANCEOF), kit, object, klass, Word.ZERO);
-    Word kind = Word.of(VmTables.constant("T_INT"));
-    long requireZero = Libjvm.symbol(Unexported.GRAPH_KIT_NULL_CHECK_COMMON);
-    p.call(requireZero, kit, isClass, kind, Word.ONE, Word.ZERO, Word.ZERO);
+    Kits.requireZero(p, kit, isClass);
   }
 
   /** Goes by a node's type. The class in that of an interface is {@code Object}. */

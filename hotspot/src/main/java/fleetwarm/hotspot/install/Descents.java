@@ -8,6 +8,7 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Reports;
@@ -46,6 +47,7 @@ public final class Descents {
 
   private static final int SEARCHED_BYTES = 64 << 10;
 
+  private static final int WITH_PROFILE = 3;
   private static final int WAIT_US = 1000;
 
   /** The compilers may have been stopped. Nobody waits for that method again. */
@@ -64,6 +66,10 @@ public final class Descents {
     }
     wereTried = true;
     try {
+      if (VmCompilers.hasCompilerFor(WITH_PROFILE)
+          && !VmFlags.isGiven("Tier3InvocationThreshold")) {
+        Reports.OF_INTERPRETER.add(awaitingC1());
+      }
       Reports.OF_INTERPRETER.add(hearing(Reports.OF_INTERPRETER));
       Reports.OF_C1.add(hearing(Reports.OF_C1));
       areWatched = true;
@@ -126,8 +132,8 @@ public final class Descents {
     Word waits = p.variable(Word.of(MOST_WAITS));
     Label tooLong = p.label();
     // The VM ignores the first request if the method is waiting for C1.
-    awaitC2(p, handle, thread, waits, tooLong);
-    awaitC2(p, handle, thread, waits, tooLong);
+    await(p, handle, Header.TOP_LEVEL, thread, waits, tooLong);
+    await(p, handle, Header.TOP_LEVEL, thread, waits, tooLong);
     p.jumpIf(waits, Test.EQUAL, Word.of(MOST_WAITS), usual);
     // If the VM heard this report now, it could have C1's code displace C2's.
     p.give(Word.ZERO);
@@ -137,6 +143,42 @@ public final class Descents {
     p.mark(usual);
     p.passTo(reports.next());
     return p.finish();
+  }
+
+  /**
+   * A recursion that is too deep for the interpreter fits if C1's code comes in time. Here it comes
+   * later than under plain {@code java}, as we raise C1's thresholds and lengthen its queue, and
+   * shared callees speed the descent up. So where a stack may have no room to spare, it asks C1 and
+   * waits.
+   */
+  private static long awaitingC1() {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Label tooLong = p.label();
+    Word handle = p.argument(0);
+    Word method = p.load(handle, 0);
+    Word thread = p.argument(6);
+    Word wasInVain = Word.of(Raw.allocate(Long.BYTES));
+    p.jumpUnlessZero(p.load(method, VmMethod.CODE), usual);
+    p.jumpUnlessZero(flagOf(p, method, Unpublished.METHOD_NOT_FOR_C1), usual);
+    p.jumpUnlessZero(p.load(wasInVain, 0), usual);
+    jumpIfShallow(p, method, thread, usual);
+    jumpIfStacksAreWide(p, usual);
+    jumpUnlessItRecurs(p, method, Word.ZERO, thread, usual);
+    await(p, handle, WITH_PROFILE, thread, p.variable(Word.of(MOST_WAITS)), tooLong);
+    p.jump(usual);
+    p.mark(tooLong);
+    p.store(wasInVain, 0, Word.ONE);
+    p.mark(usual);
+    p.passTo(Reports.OF_INTERPRETER.next());
+    return p.finish();
+  }
+
+  private static void jumpIfStacksAreWide(Procedure p, Label target) {
+    long areWide = Native.ownFunction("has_wide_stacks");
+    if (areWide != 0) {
+      p.jumpUnlessZero(p.call(areWide), target);
+    }
   }
 
   private static void jumpIfShallow(Procedure p, Word method, Word thread, Label shallow) {
@@ -182,18 +224,16 @@ public final class Descents {
   /** Code with a large frame is dropped for a thread's sake that C2's might overflow as well. */
   private static void jumpIfC2MayNotFit(Procedure p, Word method, Label target) {
     Label fits = p.label();
-    long areWide = Native.ownFunction("has_wide_stacks");
-    if (areWide != 0) {
-      p.jumpUnlessZero(p.call(areWide), fits);
-    }
+    jumpIfStacksAreWide(p, fits);
     p.jumpUnlessZero(flagOf(p, method, HANDED_OVER), fits);
     p.jumpUnlessZero(flagOf(p, method, HAD_LARGE_FRAME), target);
     p.mark(fits);
   }
 
-  private static void awaitC2(Procedure p, Word handle, Word thread, Word waits, Label tooLong) {
+  private static void await(
+      Procedure p, Word handle, int level, Word thread, Word waits, Label tooLong) {
     Label done = p.label();
-    VmCompilers.request(p, handle, Word.of(Header.TOP_LEVEL), thread);
+    VmCompilers.request(p, handle, Word.of(level), thread);
     Label again = p.here();
     p.jumpIfZero(flagOf(p, p.load(handle, 0), Unpublished.METHOD_QUEUED), done);
     VmProcedure.leaveVm(p, thread);

@@ -63,6 +63,7 @@ public final class Tripwires {
       wires.watchResolution();
       NarrowThreads.watch(wires.detours, wires.discard);
       Descents.watch();
+      FailedAllocations.watch(wires.detours);
       watchesResolution = true;
     }
   }

@@ -49,6 +49,8 @@ public class CommonSymbols {
       "_ZN15ClassLoaderData27_the_null_class_loader_dataE";
   public static final String CLASS_LOADER_LOADER_DATA_OFFSET =
       "_ZN21java_lang_ClassLoader19_loader_data_offsetE";
+  public static final String CMP_D3_NODE_VTABLE = "_ZTV9CmpD3Node";
+  public static final String CMP_F3_NODE_VTABLE = "_ZTV9CmpF3Node";
   public static final String CODE_CACHE_COMMIT = "_ZN9CodeCache6commitEP8CodeBlob";
   public static final String CODE_CACHE_FIND_BLOB = "_ZN9CodeCache9find_blobEPv";
   public static final String CODE_CACHE_GC_EPOCH = "_ZN9CodeCache8gc_epochEv";
@@ -232,6 +234,8 @@ public class CommonSymbols {
   public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
   public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
+  public static final String OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME =
+      "_ZN11OptoRuntime23deoptimize_caller_frameEP10JavaThread";
   public static final String OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA =
       "_ZN11OptoRuntime20_slow_arraycopy_JavaE";
   public static final String OS_CREATE_ATTACHED_THREAD =
@@ -246,6 +250,7 @@ public class CommonSymbols {
       "_ZN20ParallelScavengeHeap16register_nmethodEP7nmethod";
   public static final String PARKER_UNPARK = "_ZN6Parker6unparkEv";
   public static final String PARSE_DO_ONE_BLOCK = "_ZN5Parse12do_one_blockEv";
+  public static final String PHASE_GVN_TRANSFORM = "_ZN8PhaseGVN9transformEP4Node";
   public static final String PHASE_STRING_OPTS_COPY_STRING =
       "_ZN15PhaseStringOpts11copy_stringER8GraphKitP4NodeS3_S3_S3_";
   public static final String PHASE_STRING_OPTS_REPLACE_STRING_CONCAT =
@@ -293,6 +298,7 @@ public class CommonSymbols {
   public static final String SYMBOL_DECREMENT_REFCOUNT = "_ZN6Symbol18decrement_refcountEv";
   public static final String SYMBOL_TABLE_LOOKUP_ONLY = "_ZN11SymbolTable11lookup_onlyEPKciRj";
   public static final String SYMBOL_TABLE_NEW_SYMBOL = "_ZN11SymbolTable10new_symbolEPKci";
+  public static final String SUB_NODE_MAKE = "_ZN7SubNode4makeEP4NodeS1_9BasicType";
   public static final String SYSTEM_DICTIONARY_FIND_CONSTRAINED_INSTANCE_OR_ARRAY_KLASS =
       "_ZN16SystemDictionary40find_constrained_instance_or_array_klassEP6ThreadP6Symbol6Handle";
   public static final String SYSTEM_DICTIONARY_FIND_METHOD_HANDLE_INTRINSIC =

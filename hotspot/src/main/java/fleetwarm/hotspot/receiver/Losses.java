@@ -208,7 +208,7 @@ final class Losses {
     }
     if (method != null
         && !method.hasCode()
-        && isDueForC1(method, recurses ? callsForC1 : callsSinceLoss(lost.number, method))) {
+        && isDueForC1(method, callsSinceLoss(lost.number, method))) {
       VmCompilers.compile(method, WITH_PROFILE);
     }
     if ((states[lost.number] & USED_CHANCES) <= CHANCES) {

@@ -16,8 +16,9 @@ import fleetwarm.hotspot.vm.VmClass;
 import java.lang.reflect.Modifier;
 
 /**
- * The hook that adds two of the interpreter's tests of a receiver, which C2 leaves out. It runs
- * when C2 has looked a call's method up, while all the arguments are still on the stack.
+ * The hook that adds two of the interpreter's tests of a receiver, which C2 leaves out, and the
+ * {@link NanChecks} of arguments. It runs when C2 has looked a call's method up, while all the
+ * arguments are still on the stack.
  */
 final class CallChecks {
   /** More than a {@code PreserveJVMState} takes. */
@@ -40,17 +41,21 @@ final class CallChecks {
 
   private CallChecks() {}
 
-  static void install(Detours detours) {
-    detours.redirect(Hook.CALLED_METHOD, new CallChecks().assemble());
+  static void install(Detours detours, NanChecks nans) {
+    detours.redirect(Hook.CALLED_METHOD, new CallChecks().assemble(nans));
   }
 
-  private long assemble() {
+  private long assemble(NanChecks nans) {
+    Label hasReceiver = p.label();
     Label virtual = p.label();
     Word view = p.call(Detours.callee(Hook.CALLED_METHOD), stream, willLink, p.argument(2));
     p.jumpIfZero(p.load(willLink, 0, 1), done);
     Word callee = p.load(view, Unpublished.CI_SUBJECT);
-    Word at = p.add(bodyOf(p.load(caller, Unpublished.CI_SUBJECT)), bci);
-    Word opcode = p.load(at, VmTables.sizeOf("ConstMethod"), 1);
+    Word opcode = Kits.opcodeOf(p, parser);
+    p.jumpIf(opcode, Test.UNEQUAL, Word.of(Bytecode.INVOKESTATIC), hasReceiver);
+    nans.testArguments(p, parser, callee, parametersOf(callee));
+    p.jump(checked);
+    p.mark(hasReceiver);
     p.jumpIf(opcode, Test.UNEQUAL, Word.of(Bytecode.INVOKEINTERFACE), virtual);
     checkInterface(callee);
     p.jump(checked);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     filled in.
  * @param hasLookalike whether a number of the program's in it equals an address of the VM's
  * @param hasJoinedChain whether C2 has replaced a chain of a builder's calls by code of its own
+ * @param computesNans whether it goes on with a NaN somewhere, as this JVM has met one there
  * @param address where the code was put
  * @param parts a copy of each of an {@link Image}'s parts, as it was there
  * @param parsed each method whose instructions C2 parsed, in the order that it met them
@@ -33,6 +34,7 @@ public record Compilation(
     boolean isWhole,
     boolean hasLookalike,
     boolean hasJoinedChain,
+    boolean computesNans,
     long address,
     byte[][] parts,
     List<Parsed> parsed,

@@ -89,7 +89,7 @@ final class Hooks {
     long announce = Detours.callee(Hook.CODE_IN_USE);
     detours.redirect(Hook.CODE_IN_USE, offering(announce));
     long step = Detours.callee(Hook.PARSED_INSTRUCTION);
-    detours.redirect(Hook.PARSED_INSTRUCTION, tracing(step));
+    detours.redirect(Hook.PARSED_INSTRUCTION, tracing(new NanChecks(key).parsing(step)));
   }
 
   /**
@@ -125,6 +125,7 @@ final class Hooks {
     p.store(trace, Trace.STEP_COUNT, Word.ZERO);
     p.store(trace, Trace.HAS_LOOKALIKE, Word.ZERO);
     p.store(trace, Trace.HAS_JOINED_CHAIN, Word.ZERO);
+    p.store(trace, Trace.COMPUTES_NANS, Word.ZERO);
     if (Make.LISTS_INLINED_ON_REQUEST) {
       p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
     }

@@ -93,6 +93,7 @@ final class RecordReader {
         whole,
         Raw.word(trace + Trace.HAS_LOOKALIKE) != 0,
         Raw.word(trace + Trace.HAS_JOINED_CHAIN) != 0,
+        Raw.word(trace + Trace.COMPUTES_NANS) != 0,
         address,
         parts,
         parsed,

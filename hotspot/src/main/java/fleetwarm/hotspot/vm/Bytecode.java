@@ -25,6 +25,12 @@ public final class Bytecode {
   public static final int INVOKEINTERFACE = 185;
   public static final int INVOKEDYNAMIC = 186;
   public static final int NEW = 187;
+
+  // From fadd to drem, the instructions on floats and doubles alternate with those on integers.
+  public static final int FADD = 98;
+  public static final int DREM = 115;
+  public static final int IS_FLOATING = 2;
+
   static final int INVOKEHANDLE = Unpublished.OPCODE_INVOKEHANDLE;
   private static final int LDC_W = 19;
   private static final int IDIV = 108;
@@ -105,6 +111,15 @@ public final class Bytecode {
     int at = next(site.bci);
     int opcode = at < bytes.length ? opcode(at) : 0;
     return opcode == IDIV || opcode == IDIV + 1 || opcode == IREM || opcode == IREM + 1;
+  }
+
+  /** How many of its instructions do arithmetic on floats or doubles. */
+  public int floatingOperations() {
+    int count = 0;
+    for (int at = 0; at < bytes.length; at = next(at)) {
+      count += opcode(at) >= FADD && opcode(at) <= DREM && (opcode(at) & IS_FLOATING) != 0 ? 1 : 0;
+    }
+    return count;
   }
 
   /** Adds the instructions that push a literal to a list. */

@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
@@ -123,6 +125,7 @@ public final class Holds {
   private static long retrying(long allocator) {
     Procedure p = new Procedure();
     Label wasHeld = p.label();
+    Label holdsNone = p.label();
     Label waits = p.label();
     Label done = p.label();
     Label give = p.label();
@@ -136,13 +139,20 @@ public final class Holds {
     p.jumpIf(count(p, ENDED), Test.EQUAL, ended, done);
 
     p.mark(wasHeld);
-    p.jumpUnlessZero(p.call(GET, KEY), done);
+    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    p.jumpIfZero(p.call(GET, KEY), holdsNone);
+    if (Make.CAN_FAIL_UNREPORTED) {
+      // It may be in its own way. Its error must not set off ExitOnOutOfMemoryError or a dump.
+      p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
+    }
+    p.jump(done);
+    p.mark(holdsNone);
     p.jumpUnlessZero(needs, waits);
     p.set(needs, Word.ONE);
     p.increase(Word.of(COUNTS), NEEDS, 1);
     p.mark(waits);
     spend(p, naps, done);
-    napOutsideTheVm(p, p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD)));
+    napOutsideTheVm(p, thread);
     p.jumpUnlessZero(count(p, OPEN), waits);
     // A hold may slip in, but not again and again: a try takes whole collections.
     p.set(naps, p.shift(naps, -4));

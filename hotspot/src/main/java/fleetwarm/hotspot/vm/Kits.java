@@ -5,9 +5,11 @@ import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.machine.VmTables;
 
 /** Lets a hook read a {@code GraphKit}, with which C2 builds the graph of an intrinsic. */
 public final class Kits {
@@ -36,6 +38,48 @@ public final class Kits {
     Word state = p.call(Libjvm.symbol(Unexported.GRAPH_KIT_SYNC_JVMS), parser);
     Word top = topOf(p, state, p.load(parser, Unpublished.KIT_MAP));
     return p.load(p.subtract(top, p.shift(depth, 3)), 0);
+  }
+
+  /** Puts a node in the place of the one so deep in a parser's stack, and leaves it so deep. */
+  public static void replaceTop(Procedure p, Word parser, Word oldDepth, Word node, Word newDepth) {
+    Word below = p.subtract(p.load(parser, Unpublished.KIT_STACK_DEPTH, 4), oldDepth);
+    Word index = p.add(p.load(stateOf(p, parser), Unpublished.STATE_STACK_START, 4), below);
+    Word map = p.load(parser, Unpublished.KIT_MAP);
+    Word values = p.load(parser, Unpublished.KIT_VALUES);
+    p.call(Libjvm.symbol(Unexported.NODE_SET_REQ_X), map, index, node, values);
+    p.store(parser, Unpublished.KIT_STACK_DEPTH, p.add(below, newDepth), 4);
+  }
+
+  /** That of the instruction at which a parser stands, as the VM has rewritten it. */
+  public static Word opcodeOf(Procedure p, Word parser) {
+    Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
+    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
+    Word bci = p.load(parser, Unpublished.PARSE_BCI, 4);
+    return p.load(p.add(body, bci), VmTables.sizeOf("ConstMethod"), 1);
+  }
+
+  /** It jumps if no path leads to where a kit stands. */
+  public static void jumpIfStopped(Procedure p, Word kit, Label target) {
+    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol(Unexported.GRAPH_KIT_STOPPED), kit), 1), target);
+  }
+
+  /** Adds a trap that drops the code, unless the node of an {@code int} is 0. */
+  public static void requireZero(Procedure p, Word kit, Word node) {
+    Word kind = Word.of(VmTables.constant("T_INT"));
+    long check = Libjvm.symbol(Unexported.GRAPH_KIT_NULL_CHECK_COMMON);
+    p.call(check, kit, node, kind, Word.ONE, Word.ZERO, Word.ZERO);
+  }
+
+  /** Not 0 if earlier code may have met such a trap where a kit stands. */
+  public static Word hasMissedZero(Procedure p, Word kit) {
+    Word answer =
+        p.call(
+            Libjvm.symbol(Unexported.COMPILE_TOO_MANY_TRAPS),
+            p.load(kit, Unpublished.PARSE_COMPILE),
+            p.load(stateOf(p, kit), Unpublished.STATE_METHOD),
+            p.load(kit, Unpublished.PARSE_BCI, 4),
+            Word.of(VmTables.constant("Deoptimization::Reason_null_assert")));
+    return p.low(answer, 1);
   }
 
   /** The constant node for C2's view of a class. */

@@ -27,6 +27,7 @@ public final class Description {
     /** {@code JavaThread::_is_in_tmp_VTMS_transition}. */
     public static final int THREAD_HIDES_EVENTS = 0x47C;
 
+    public static final int THREAD_FAILS_UNREPORTED = NO_NUMBER;
     public static final int THREAD_RESOURCE_AREA = 0x320;
     public static final int ARENA_SIZE = 0x28;
     public static final int ARENA_CHUNK = 0x10;
@@ -178,6 +179,7 @@ public final class Description {
     public static final int PARSE_COMPILE = 0x10;
     public static final int PARSE_BCI = 0x38;
     public static final int PARSE_METHOD = 0x108;
+    public static final int KIT_STACK_DEPTH = 0x50;
     public static final int KIT_MAP = 0x28;
     public static final int KIT_VALUES = 0x20;
     public static final int KIT_INTRINSIC = 0x58;
@@ -191,6 +193,7 @@ public final class Description {
     public static final int C1_SCOPE_CALLER = 0x8;
     public static final int C1_SCOPE_METHOD = 0x18;
     public static final int MAP_STATE = 0x38;
+    public static final int STATE_REDOES = 0x28;
     public static final int STATE_STACK_START = 0x10;
     public static final int STATE_STACK_DEPTH = 0x20;
     public static final int NODE_INPUTS = 0x8;
@@ -264,6 +267,9 @@ public final class Description {
     public static final String MORE_CLASSES = "";
 
     public static final boolean INTERPRETER_SKIPS_STAND_INS = true;
+
+    /** Whether a flag of a thread keeps the VM from reporting that it has run out of heap. */
+    public static final boolean CAN_FAIL_UNREPORTED = false;
 
     private Make() {}
   }
@@ -400,6 +406,10 @@ public final class Description {
         "_ZN6Method11unlink_codeEP14CompiledMethod"
             + " _ZN7nmethod16make_not_entrantE"
             + " _ZN7nmethod6unlinkE";
+    public static final String SLOW_OBJECTS = NONE;
+    public static final String SLOW_PRIMITIVES = NONE;
+    public static final String SLOW_UNZEROED = NONE;
+    public static final String SLOW_INSTANCE = NONE;
     public static final String DISPLACEMENT = NONE;
     public static final String CACHED_LAMBDA =
         "_ZN22SystemDictionaryShared29get_shared_lambda_proxy_classEP13InstanceKlassP6SymbolS3_S3_P6MethodS3_"

@@ -31,6 +31,7 @@ public final class Description {
      */
     public static final int THREAD_HIDES_EVENTS = 0x54C;
 
+    public static final int THREAD_FAILS_UNREPORTED = 0x55C;
     public static final int THREAD_RESOURCE_AREA = 0x400;
     public static final int ARENA_SIZE = 0x8;
     public static final int ARENA_CHUNK = 0x18;
@@ -190,6 +191,7 @@ public final class Description {
     public static final int PARSE_COMPILE = 0x10;
     public static final int PARSE_BCI = 0x38;
     public static final int PARSE_METHOD = 0x108;
+    public static final int KIT_STACK_DEPTH = 0x50;
     public static final int KIT_MAP = 0x28;
     public static final int KIT_VALUES = 0x20;
     public static final int KIT_INTRINSIC = 0x58;
@@ -203,6 +205,7 @@ public final class Description {
     public static final int C1_SCOPE_CALLER = 0x8;
     public static final int C1_SCOPE_METHOD = 0x18;
     public static final int MAP_STATE = 0x38;
+    public static final int STATE_REDOES = 0x28;
     public static final int STATE_STACK_START = 0x10;
     public static final int STATE_STACK_DEPTH = 0x20;
     public static final int NODE_INPUTS = 0x8;
@@ -317,6 +320,9 @@ public final class Description {
     /** Whether its interpreter throws by itself where an interface's method is missing. */
     public static final boolean INTERPRETER_SKIPS_STAND_INS = false;
 
+    /** Whether a flag of a thread keeps the VM from reporting that it has run out of heap. */
+    public static final boolean CAN_FAIL_UNREPORTED = true;
+
     private Make() {}
   }
 
@@ -428,6 +434,17 @@ public final class Description {
             + " _ZN7nmethod16make_not_entrantE"
             + " _ZN7nmethod6unlinkE"
             + " <_ZN7nmethod12do_unloadingE";
+    public static final String SLOW_OBJECTS =
+        "_ZN10oopFactory12new_objArrayEP5KlassiP10JavaThread" + " _ZN11OptoRuntime11new_array_CE";
+    public static final String SLOW_PRIMITIVES =
+        "_ZN10oopFactory13new_typeArrayE9BasicTypeiP10JavaThread"
+            + " _ZN11OptoRuntime11new_array_CE";
+    public static final String SLOW_UNZEROED =
+        "_ZN10oopFactory20new_typeArray_nozeroE9BasicTypeiP10JavaThread"
+            + " _ZN11OptoRuntime18new_array_nozero_CE";
+    public static final String SLOW_INSTANCE =
+        "_ZN13InstanceKlass17allocate_instanceEP10JavaThread"
+            + " _ZN11OptoRuntime14new_instance_CE";
     public static final String DISPLACEMENT =
         Unexported.NMETHOD_MAKE_NOT_ENTRANT + " _ZN5ciEnv15register_method";
     public static final String CACHED_LAMBDA =

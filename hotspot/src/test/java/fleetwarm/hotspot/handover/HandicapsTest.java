@@ -59,6 +59,10 @@ class HandicapsTest {
       return x + SHARDS;
     }
 
+    static int scales(int x) {
+      return (int) (x * 0.5 + 1);
+    }
+
     static int boxes(int x) {
       return Integer.valueOf(x).compareTo(x);
     }
@@ -83,6 +87,8 @@ class HandicapsTest {
     "divides, 100, false",
     "adds, 10, true",
     "adds, 50, false",
+    "scales, 10, true",
+    "scales, 20, false",
     "boxes, 100, true",
     "boxes, 200, false",
     "reflects, 100, true",
