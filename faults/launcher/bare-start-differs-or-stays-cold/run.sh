@@ -13,8 +13,10 @@ public class Main {
   public static void main(String[] a) throws Exception {
     System.setProperty("jdk.util.jar.version", "11");
     System.out.println("version of jars: " + java.util.jar.JarFile.runtimeVersion().feature());
-    System.in.readAllBytes();
     long sum = 0;
+    // Shared code is installed only for a method that is in use.
+    for (int i = 0; i < 20; i++) sum += mix(i);
+    System.in.readAllBytes();
     for (int i = 0; i < 30_000_000; i++) sum += mix(i);
     System.out.println(sum + " " + ModuleLayer.boot().findModule("java.instrument"));
     for (String option : java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments()) {

@@ -73,7 +73,7 @@ class JvmOptionsIT {
         "JAVA -XX:AOTCache=app.aot -jar app.jar",
         "JAVA -XX:AOTMode=on -XX:AOTCache=app.aot -jar app.jar",
         "JAVA -Xshare:on -XX:SharedArchiveFile=app.jsa -jar app.jar",
-        "JAVA -Xshare:on -XX:SharedArchiveFile=module.jsa -p app.jar -m greeter",
+        "JAVA -Xlog:disable -Xshare:on -XX:SharedArchiveFile=module.jsa -p app.jar -m greeter",
         "JAVA -Djvmci.Stray=1 -jar app.jar"
       })
   void archivesOfPlainJava_workBesideTheAgent(String command) throws Exception {
