@@ -4,7 +4,6 @@ Model testers and authors left these. None has a script. The files in [reviews](
 
 ## The service
 
-- A deleted jar from outside the roots passes if it has the name of a root's archive.
 - A seeder's service runs for about 10 ms after its agents' last events.
 - The order of the jars in `lib/*` counts for an AOT cache, which may then not fit on another host.
 - A symbol's wrong address is believed if it lies inside its own section.

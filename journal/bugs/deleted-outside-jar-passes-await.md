@@ -10,6 +10,6 @@
 
 **Cost.** A service that copies a root's jar under another name and deletes it at once now needs `--not-code` for that folder.
 
-**Left.** A jar with other classes passes if it has the name of a root's archive and is gone before the first look.
+**Left.** [A later fix](deleted-namesake-passes-await.md) compares the classes too.
 
 **Test.** `faults/fingerprint/deleted-outside-jar-passes-await` and `StraysTest`.

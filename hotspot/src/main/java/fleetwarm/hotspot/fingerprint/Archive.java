@@ -117,21 +117,6 @@ final class Archive {
     }
   }
 
-  /** Tells whether an archive has a file of this name, in any of its folders. */
-  static boolean hasFileNamed(File archive, String name) throws IOException {
-    try (CodeFile file = CodeFile.open(archive);
-        Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
-      while (entry.advance()) {
-        if (entry.name().endsWith(name) && new File(entry.name()).getName().equals(name)) {
-          return true;
-        }
-      }
-      return false;
-    } catch (ZipException odd) {
-      return false;
-    }
-  }
-
   /** Null if it is damaged, which does no harm to the other entries. */
   private static @Nullable Hash ofContent(Entries entry) throws IOException {
     try (Content content = new Content(entry)) {

@@ -31,7 +31,7 @@ public final class Coverage {
   /** The roots' archives whose files are not among the contents yet. Most are never unpacked. */
   private final List<File> packed = new ArrayList<>();
 
-  private final List<File> archiveFiles = new ArrayList<>();
+  final Namesakes namesakes = new Namesakes();
   private boolean hasImage;
 
   Coverage(Launch launch) {
@@ -48,7 +48,7 @@ public final class Coverage {
 
   void addArchive(File file, Inode inode, Hash digest) {
     archives.add(digest);
-    archiveFiles.add(file);
+    namesakes.addRoot(file);
     known.put(inode, inode.changedNs);
     // The last is looked into first.
     packed.add(file.getName().endsWith(".jar") ? 0 : packed.size(), file);
@@ -78,17 +78,6 @@ public final class Coverage {
       known.put(inode, inode.changedNs);
     }
     return isCovered;
-  }
-
-  /** Tells whether a root has an archive of this name, or has one nested in another. */
-  boolean hasArchiveNamed(String name) throws IOException {
-    for (File archive : archiveFiles) {
-      if (archive.getName().equals(name)
-          || (FileNames.isFile(archive) && Archive.hasFileNamed(archive, name))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Of the runtime image. */

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.fingerprint;
 
+import fleetwarm.hotspot.vm.ClassSum;
 import java.io.File;
 import java.io.IOException;
 import java.util.HashSet;
@@ -31,11 +32,14 @@ public final class Strays {
     this.coverage = coverage;
   }
 
-  /** Returns what the operator must do about the file of a class, or null if that is no stray. */
-  public @Nullable String adviceFor(Location location, String className) {
+  /**
+   * Returns what the operator must do about the file of a class, or null if that is no stray. It
+   * takes the {@link ClassSum} too.
+   */
+  public @Nullable String adviceFor(Location location, String className, long sum) {
     File file = location.file();
     if (file.isDirectory()) {
-      return adviceFor(location.classFile(className), file);
+      return adviceFor(location.classFile(className), file, sum);
     }
     File absolute = file.getAbsoluteFile();
     if (file.getName().endsWith(SOURCE)) {
@@ -43,12 +47,12 @@ public final class Strays {
       String source = className.split("\\$", -1)[0].replace('.', '/').concat(SOURCE);
       for (File root = absolute.getParentFile(); root != null; root = root.getParentFile()) {
         if (new File(root, source).isFile()) {
-          return adviceFor(new File(root, source), root);
+          return adviceFor(new File(root, source), root, sum);
         }
       }
     }
     File folder = absolute.getParentFile();
-    return adviceFor(file, folder != null && Archive.isCode(file.getName()) ? folder : file);
+    return adviceFor(file, folder != null && Archive.isCode(file.getName()) ? folder : file, sum);
   }
 
   /**
@@ -67,7 +71,7 @@ public final class Strays {
     }
   }
 
-  private @Nullable String adviceFor(File file, File root) {
+  private @Nullable String adviceFor(File file, File root, long sum) {
     if (coverage.launch.declared.allows(file) || isJdks(file)) {
       return null;
     } else if (isCovered(file)) {
@@ -78,7 +82,7 @@ public final class Strays {
       return null;
     }
     Inode inode = Inode.of(file);
-    if (inode == null && folders.contains(root) && mayHaveBeenCovered(file)) {
+    if (inode == null && folders.contains(root) && mayHaveBeenCovered(file, sum)) {
       return null;
     }
     String otherwise = "declare it with --plugin-path or --not-code";
@@ -103,20 +107,16 @@ public final class Strays {
             Inode.of(new File(coverage.launch.property("java.home"), "lib/jrt-fs.jar")));
   }
 
-  /** An archive that has gone before the first look is known only by its name. */
-  private boolean mayHaveBeenCovered(File gone) {
+  /** An archive that has gone before the first look is known by its name and its classes. */
+  private boolean mayHaveBeenCovered(File gone, long sum) {
     if (!Archive.isArchive(gone.getName()) || archives.contains(gone)) {
       return true;
     }
     try {
-      if (!coverage.hasArchiveNamed(gone.getName())) {
-        return false;
-      }
+      return coverage.namesakes.have(gone.getName(), sum);
     } catch (IOException e) {
       return false;
     }
-    remember(archives, gone);
-    return true;
   }
 
   private static void remember(Set<File> places, File place) {

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.fingerprint.Location;
 import fleetwarm.hotspot.fingerprint.Proviso;
 import fleetwarm.hotspot.fingerprint.Strays;
+import fleetwarm.hotspot.vm.ClassSum;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Definitions.Definition;
 import fleetwarm.hotspot.vm.Holds;
@@ -44,7 +45,7 @@ final class ClassWatch {
       if (next.name().isEmpty() && Location.of(next.url()).file().isDirectory()) {
         sawUnnamed = true;
       } else {
-        lookAt(next.name(), next.url(), judged);
+        lookAt(next.name(), next.url(), next.sum(), judged);
       }
     }
     return told.isEmpty();
@@ -73,7 +74,7 @@ final class ClassWatch {
       String url = type.isArray() || type.isHidden() ? null : Location.urlOf(type);
       // The order is lost here, so a class without a file cannot be told from a generated one.
       if (url != null && !judged.contains(url) && !Location.of(url).lacks(type.getName())) {
-        lookAt(type.getName(), url, judged);
+        lookAt(type.getName(), url, ClassSum.UNKNOWN, judged);
       }
     }
   }
@@ -84,7 +85,7 @@ final class ClassWatch {
   }
 
   /** One verdict holds for all classes of an archive, and one stray for its folder. */
-  private void lookAt(String name, String url, Set<String> judged) {
+  private void lookAt(String name, String url, long sum, Set<String> judged) {
     if (judged.contains(url)
         || isJdks(url)
         || Location.isMadeUp(url)
@@ -93,7 +94,7 @@ final class ClassWatch {
       return;
     }
     Location location = Location.of(url);
-    String advice = strays.adviceFor(location, name);
+    String advice = strays.adviceFor(location, name, sum);
     if (advice != null || location.isArchive()) {
       judged.add(url);
     }

@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * look at it. No Java code runs on the service's thread, and nothing is kept alive.
  */
 public final class Definitions {
-  /** The name is "" if the loader has given none. */
-  public record Definition(String name, String url) {}
+  /** The name is "" if the loader has given none. The sum is the {@link ClassSum} of its bytes. */
+  public record Definition(String name, String url, long sum) {}
 
   private static final int NAME_ARGUMENT = 0;
+  private static final int BYTES_ARGUMENT = 2;
+  private static final int LENGTH_ARGUMENT = 3;
   private static final int URL_ARGUMENT = 5;
 
   /** Bounds the memory in a JVM where nobody takes them. */
@@ -43,7 +45,8 @@ public final class Definitions {
   private static final int BEFORE = 0;
   private static final int NAME = 8;
   private static final int URL = 16;
-  private static final int NOTE_BYTES = 24;
+  private static final int SUM = 24;
+  private static final int NOTE_BYTES = 32;
 
   private static final long LOCK = Native.function("pthread_mutex_lock");
   private static final long UNLOCK = Native.function("pthread_mutex_unlock");
@@ -111,8 +114,9 @@ public final class Definitions {
       first = Raw.word(note + BEFORE);
       String name = takeText(Raw.word(note + NAME)).replace('/', '.');
       String url = takeText(Raw.word(note + URL));
+      long sum = Raw.word(note + SUM);
       Native.call(FREE, note, 0, 0);
-      return new Definition(name, url);
+      return new Definition(name, url, sum);
     }
   }
 
@@ -142,6 +146,8 @@ public final class Definitions {
     Word note = p.call(Native.function("calloc"), Word.ONE, Word.of(NOTE_BYTES));
     p.jumpIfZero(note, lost);
     p.store(note, URL, p.call(copy, p.argument(URL_ARGUMENT)));
+    Word length = p.low(p.argument(LENGTH_ARGUMENT), Integer.BYTES);
+    p.store(note, SUM, p.call(ClassSum.FUNCTION, p.argument(BYTES_ARGUMENT), length));
     p.jumpIfZero(p.argument(NAME_ARGUMENT), unnamed);
     p.store(note, NAME, p.call(copy, p.argument(NAME_ARGUMENT)));
     p.mark(unnamed);

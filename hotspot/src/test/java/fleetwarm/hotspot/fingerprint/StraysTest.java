@@ -1,10 +1,14 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.hotspot.vm.ClassSum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +73,25 @@ class StraysTest extends Builds {
   }
 
   @Test
+  void goneJarWithANestedOnesName_passesOnlyForItsClasses() throws IOException {
+    jar("fees.jar", "Fee.class", "the first fee is 1");
+    try (var war = new ZipOutputStream(Files.newOutputStream(folder.resolve("shop.war")))) {
+      war.putNextEntry(new ZipEntry("WEB-INF/lib/fees.jar"));
+      Files.copy(folder.resolve("fees.jar"), war);
+    }
+    Files.delete(folder.resolve("fees.jar"));
+    Strays strays = strays("--code=DIR/shop.war");
+    assertThat(advice(strays, "file:DIR/shop.war")).isNull();
+    Location gone = Location.of("file:" + folder.resolve("fees.jar"));
+
+    assertThat(strays.adviceFor(gone, "Fee", ClassSum.of("the first fee is 1".getBytes(UTF_8))))
+        .isNull();
+    for (String other : List.of("the first fee is 2", "The first fee is 1")) {
+      assertThat(strays.adviceFor(gone, "Fee", ClassSum.of(other.getBytes(UTF_8)))).isNotNull();
+    }
+  }
+
+  @Test
   void jarWrittenIntoARootAfterItWasHashed_isAStray() throws Exception {
     jar("lib/a.jar", "A.class", "one");
     startNow();
@@ -100,6 +123,7 @@ class StraysTest extends Builds {
   }
 
   private String advice(Strays strays, String url) {
-    return strays.adviceFor(Location.of(url.replace("DIR", folder.toString())), "shop.A$B");
+    return strays.adviceFor(
+        Location.of(url.replace("DIR", folder.toString())), "shop.A$B", ClassSum.UNKNOWN);
   }
 }
