@@ -8,6 +8,6 @@
 
 **Fix.** A start that finds the folder full removes the drafts whose list no process has open. A lease tells that.
 
-**Cost.** None. Where leases are refused, or 32 such instances still run, the limit holds as before. The case failed before the fix.
+**Cost.** None. Where leases are refused, or 32 such instances still run, the limit holds as before. The case failed before the fix. Its first form gave the maker 15 s, and failed twice at a load of 280 though the file was made. With the bug no maker starts, so it now waits longer.
 
 **Test.** `faults/aot/old-drafts-stop-a-chosen-seeders-aot-cache`.

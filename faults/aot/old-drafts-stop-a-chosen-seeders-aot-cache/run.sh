@@ -37,7 +37,7 @@ try() {
   : >seeder.out
   "$launcher" java --auto-seed --aot aot -- $jvm -jar "$2" </dev/null >seeder.out 2>&1 &
   seeder=$!
-  await_words 70 'has saved the code for its traffic' && await_words 15 'published the AOT cache\|made no AOT cache'
+  await_words 240 'has saved the code for its traffic' && await_words 120 'published the AOT cache\|made no AOT cache'
   rm busy
   wait $seeder
   grep -q 'has saved the code for its traffic' seeder.out || broken "$(cat seeder.out)"

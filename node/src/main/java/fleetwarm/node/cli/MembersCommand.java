@@ -4,6 +4,7 @@ import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.MembersAdmin;
 import fleetwarm.client.RollCall;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Seating;
 import java.io.IOException;
@@ -34,6 +35,8 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExamples:%n",
     footer = {"  fleetwarm members add d:7400 e:7400", "  fleetwarm members remove a:7400"})
 final class MembersCommand implements Callable<Integer> {
+  private static final long HEARTBEATS_TO_LEAVE = 6;
+
   @Parameters(
       index = "0",
       arity = "0..1",
@@ -98,9 +101,14 @@ final class MembersCommand implements Callable<Integer> {
     if (cache.service != null || !cache.key.read().scope().equals(Scope.ALL)) {
       throw new IOException("only the fleet key can change the members");
     }
-    return action.equals("add")
-        ? members.add(names, timeout)
-        : members.remove(names, ifMember, timeout);
+    if (action.equals("add")) {
+      return members.add(names, timeout);
+    }
+    var left = members.remove(names, ifMember, timeout);
+    // An idle client may know only the removed nodes. It asks them for the members once it has
+    // missed a heartbeat, so they must not be stopped before that.
+    Thread.sleep(HEARTBEATS_TO_LEAVE * Heartbeat.INTERVAL_MS);
+    return left;
   }
 
   private static String state(String name, RollCall now, MembersAdmin members) {
