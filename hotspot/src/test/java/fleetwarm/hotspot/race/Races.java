@@ -34,7 +34,7 @@ public final class Races {
   public static void main(String[] arguments) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler(Races::fail);
     Instrumentation instrumentation = Objects.requireNonNull(given);
-    Draft entry = seed();
+    Draft entry = seed(instrumentation);
     // From now on, all optimized code is that entry's.
     VmFlags.set("UseCompiler", 0);
     int installs =
@@ -44,12 +44,7 @@ public final class Races {
     System.out.println("installs: " + installs);
   }
 
-<<<<<<< Updated upstream
   static Fingerprint build() {
-=======
-  private static Draft seed() throws Exception {
-    OneEntryCache cache = new OneEntryCache(null);
->>>>>>> Stashed changes
     Launch launch =
         new Launch(
             System.getProperties(),

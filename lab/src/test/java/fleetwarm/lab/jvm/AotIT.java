@@ -62,7 +62,10 @@ class AotIT {
 
     Result warm = stage.shell(folder + start + "; cat stats >&2");
     assertThat(warm.out()).isEqualTo("1111 0\n");
-    assertThat(warm.err()).contains(FROM_CACHE).containsPattern("\"fingerprint\": \"(?!0{64})");
+    // With a module path, a cache holds only the JDK's classes.
+    assertThat(warm.err().contains(FROM_CACHE)).isEqualTo(!arguments.startsWith("-p "));
+    assertThat(warm.err()).doesNotContain("without the AOT cache", "[error]");
+    assertThat(warm.err()).containsPattern("\"fingerprint\": \"(?!0{64})");
 
     String change = "cp ../new.jar lib/a.jar; touch -d @1000000 lib/a.jar; ";
     Result changed = stage.shell(folder + change + start);
