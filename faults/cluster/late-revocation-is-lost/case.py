@@ -1,5 +1,4 @@
 import json
-import time
 
 from rig import NEAR, Clients, Rig, case, could_not_run, fingerprint
 from votes import retire_by_halves
