@@ -10,7 +10,7 @@ Model testers listed these for 5a990681, mostly by reading. A model gave the ver
 | `revoke` misses an instance whose heap is full, or often was | It held in four runs: after 12 and 45 s with a full heap, and after three and six such times. The instance still had its connection, or was back. By reading, it is missed if the agent finds the heap to close that. |
 | A recovery undoes a `revoke` that has passed | It held: `cluster/recovery-loses-a-revocation`. |
 | Outboxes of 5a990681 follow a purge | Fixed: `client/old-outbox-follows-a-purge`. |
-| An embedder's spool follows a purge | Fixed: `client/spooled-code-follows-a-purge`. |
+| An embedder's spool follows a purge | Fixed: `client/spooled-publishes-follow-a-purge`. |
 | A retire or an expiry drops a failed cohort's note, so `await` passes | Fixed: `seeding/retire-drops-a-failed-cohorts-note`. |
 | `keygen` ignores `--key-file` | Fixed: `keys/keygen-ignores-its-key-file`. |
 | `vouch` misses a cohort whose seeder reads its pack anew | It held in one run, with six cohorts that were frozen across a lift and the vouch. |

@@ -1,6 +1,6 @@
 # An embedder's backlog followed a purge
 
-**Found by** a model reviewer, by reading.
+**Found by** a model tester, and by a model reviewer who read the code.
 
 **Showed as.** A program seeded with `Sharing.publish` but named no run. After a purge it saved the code that had waited in its spool.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Such a program saves nothing after a purge until it is restarted.
 
-**Test.** `faults/client/spooled-code-follows-a-purge`, which failed without the fix.
+**Test.** `faults/client/spooled-publishes-follow-a-purge`, which failed without the fix.
