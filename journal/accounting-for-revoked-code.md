@@ -29,11 +29,11 @@ A goodbye at each exit was considered. Every killed pod would then fail the comm
 
 ## A revocation during an open retire
 
-The missing member may have counted the votes, so the others cannot call the retire off. Turning it into a purge would be unsafe: a revocation that reached only one node would later end an epoch in which the others had saved entries. So each voter copies the revocation into the next epoch, in the commit that begins it.
+The missing member may have counted the votes, so the others cannot call the retire off. Turning it into a purge would be unsafe: a revocation that reached only one node would later end an epoch in which the others had saved entries. So each voter copies the revocation into the next epoch, in the commit that begins it. A node that is there already [finds it in a peer's log](bugs/late-revocation-is-lost.md).
 
 ## What it does not do
 
 - An instance whose connection was closed from its own side, as by a proxy or for a full heap, looks like one that has ended. One that is silent for an hour, or while its node restarts, is forgotten. Each drops the code when it is back.
 - Instances of 5a990681 cannot read the count, so one that misses the whole revocation keeps the code. If it never had a pack, its outbox follows the purge.
-- A member that counted the votes alone says that the build is not revoked, until a voter has learned of the new epoch. It has none of the old code.
+- A member that counted the votes alone says that the build is not revoked, until it has read a voter's log. It has none of the old code.
 - A start that no `--fetch` precedes uses a revoked AOT cache. It would have to wait for a node before the JVM exists.

@@ -6,8 +6,8 @@
 
 **Cause.** The lift cleared the word, and the late report set it again.
 
-**Fix.** A report counts only between a revocation and its lift.
+**Fix.** A report counts only between a revocation and its lift. `Muster` still believes a word from just before the save: to get code after that word, an instance must poll with another.
 
 **Cost.** None.
 
-**Test.** `RevokingTest.reportRevoked_onlyAfterTheLift_isNotToldToTheNodes`, which failed without the fix.
+**Test.** `faults/client/late-drop-confirms-the-next-revoke`, which failed without the fix for its tester, and `RevokingTest`.

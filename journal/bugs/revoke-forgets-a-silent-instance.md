@@ -8,6 +8,6 @@
 
 **Fix.** A process that ends closes its own connection. So a node now remembers for an hour who closed it. An instance whose last connection the node had to close is counted, and has not confirmed. `revoke` also prints how many it takes to have ended.
 
-**Cost.** For an hour after a host has died, or a hung instance that its node had given up was killed, `revoke` of its build exits with 1 and says why. A node keeps up to 32,768 records of ended instances.
+**Cost.** For an hour after a host has died, or a hung instance that its node had given up was killed, `revoke` of its build exits with 1 and says why. By reading, so it does after an instance's heap was full for over two minutes, since that comes back under a new id. A node keeps up to 32,768 records of ended instances.
 
 **Test.** `faults/client/revoke-forgets-a-silent-instance`, which failed without the fix, and `MusterTest`.

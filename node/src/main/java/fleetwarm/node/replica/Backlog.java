@@ -179,7 +179,11 @@ final class Backlog {
   }
 
   private boolean lacks(Wanted wanted) {
-    return store.isCurrent(wanted.build()) && !store.hasEntry(wanted.build(), wanted.name());
+    if (!store.isCurrent(wanted.build())) {
+      LateRevocations.passOver(wanted.build(), wanted.name(), store);
+      return false;
+    }
+    return !store.hasEntry(wanted.build(), wanted.name());
   }
 
   void clear() {

@@ -204,7 +204,9 @@ public final class Replica {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
       store.recheck(); // It may have all the entries already.
-      intake.publish(publish, this::receipt, whileServing(reply));
+      boolean isLate = retirements.holds(publish.fingerprint());
+      intake.publish(
+          isLate ? LateRevocations.flagged(publish) : publish, this::receipt, whileServing(reply));
     }
   }
 
