@@ -47,6 +47,9 @@ public final class Descents {
 
   private static final int SEARCHED_BYTES = 64 << 10;
 
+  /** Closer frames count as one. Earlier reports leave many stale addresses in a small stretch. */
+  private static final int GAP_BYTES = 2 << 10;
+
   private static final int WITH_PROFILE = 3;
   private static final int WAIT_US = 1000;
 
@@ -217,6 +220,7 @@ public final class Descents {
     p.jumpIf(word, Test.EQUAL, method, frame);
     p.jumpIf(p.subtract(word, code), Test.NOT_BELOW, codeBytes, search);
     p.mark(frame);
+    p.set(at, p.add(at, GAP_BYTES));
     p.set(missing, p.add(missing, -1));
     p.jumpUnlessZero(missing, search);
   }
