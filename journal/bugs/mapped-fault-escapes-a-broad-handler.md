@@ -9,6 +9,6 @@
 **What failed.** That refusal, for each handler that could catch it. The case then passed, but it was not kept: a seeder of `javac`, which maps no file, refused 48 of 1,870 methods in place of none.
 The VM marks code for any access by `Unsafe`, also to the heap, and a direct buffer's own accessors have a `finally`. So no code that inlines one of them could be shared.
 
-**Left to try.** Have C2 put a safepoint poll after each access off the heap that lies inside a handler of the service's.
+A poll after each access did not pass the case, and a call for each was too slow. [The other case's entry](mapped-fault-comes-after-later-stores.md) has both, and what is left to try.
 
 **Test.** `faults/claims/mapped-fault-escapes-a-broad-handler`, which is expected to fail.
