@@ -10,4 +10,4 @@
 
 **Cost.** Tools ask for pages from 4 MiB on, and then read those 4 MiB twice.
 
-**Test.** `faults/cluster/status-of-many-services-is-never-paged`, which failed without the fix. No test has so many builds that the cache of notes is full.
+**Test.** `faults/cluster/status-of-many-services-is-never-paged`, which failed without the fix.

@@ -25,6 +25,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class NoteReader {
   private static final long SERVICE_BYTES = 2 << 20;
 
   private static final long PAGE_BYTES = 2 << 20;
+  private static final long PAGE_MS = 500;
   private static final long KEPT_BYTES = 48 << 20;
 
   /** Earlier releases stored texts of any size. It reads no further in a kind that has so much. */
@@ -70,41 +73,53 @@ final class NoteReader {
 
   /** Of each service it takes the first builds, until their notes have filled its share. */
   Selection select(List<Holding> builds) {
-    return select(builds, SERVICE_BYTES, Long.MAX_VALUE);
+    return select(builds, SERVICE_BYTES);
   }
 
-  /** The same for a caller that asks for pages if any is left out, so all services share little. */
-  Selection selectBeforePages(List<Holding> builds) {
-    return select(builds, SERVICE_BYTES, 2 * PAGE_BYTES);
+  Selection select(List<Holding> builds, long shareBytes) {
+    return select(builds, shareBytes, all -> false);
   }
 
-  Selection select(List<Holding> builds, long shareBytes, long allBytes) {
-    long left = allBytes;
+  private Selection select(List<Holding> builds, long shareBytes, LongPredicate isEnough) {
+    long allBytes = 0;
     Selection selection = new Selection(new ArrayList<>(), new HashSet<>());
     Map<String, Long> taken = new HashMap<>();
     for (Holding build : builds) {
       String owner = Scope.ownerOf(build.id().fingerprint());
-      if (left > 0 && (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes)) {
+      boolean isOver = isEnough.test(allBytes);
+      if (!isOver && (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes)) {
         long bytes = readingOf(build).statusBytes();
         taken.merge(owner, bytes, Long::sum);
-        left -= bytes;
+        allBytes += bytes;
         selection.builds().add(build);
-      } else if (build.bytes() > 0) {
+      } else if (isOver || build.bytes() > 0) {
         selection.crowdedOwners().add(owner.isEmpty() ? "no service's mark" : owner);
       }
     }
     return selection;
   }
 
+  /** For a caller that asks for pages if any is left out, so all services together get little. */
+  Selection selectBeforePages(List<Holding> builds, LongSupplier clockMs) {
+    return select(builds, SERVICE_BYTES, fills(2 * PAGE_BYTES, clockMs));
+  }
+
+  /** Notes that must come from the disk end a page sooner, since a caller waits only so long. */
+  private static LongPredicate fills(long pageBytes, LongSupplier clockMs) {
+    long endMs = clockMs.getAsLong() + PAGE_MS;
+    return bytes -> bytes >= pageBytes || (bytes > 0 && clockMs.getAsLong() >= endMs);
+  }
+
   /** The builds that follow one in the order of fingerprints, until their notes fill a page. */
-  Selection pageAfter(@Nullable Hash last, List<Holding> builds) {
+  Selection pageAfter(@Nullable Hash last, List<Holding> builds, LongSupplier clockMs) {
     List<Holding> rest =
         builds.stream()
             .filter(build -> last == null || build.id().fingerprint().compareTo(last) > 0)
             .sorted(Comparator.comparing(build -> build.id().fingerprint()))
             .toList();
     int count = 0;
-    for (long taken = 0; count < rest.size() && taken < PAGE_BYTES; count++) {
+    LongPredicate isFull = fills(PAGE_BYTES, clockMs);
+    for (long taken = 0; count < rest.size() && !isFull.test(taken); count++) {
       taken += readingOf(rest.get(count)).statusBytes();
     }
     return new Selection(rest.subList(0, count), Set.of());

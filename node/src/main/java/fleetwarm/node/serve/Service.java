@@ -131,7 +131,7 @@ public final class Service {
       } else if (request instanceof Request.StatusPage page) {
         withStatus(
             reply.scope(),
-            held -> notes.pageAfter(page.after(), held),
+            held -> notes.pageAfter(page.after(), held, shop::nowMs),
             status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups =
@@ -417,12 +417,12 @@ public final class Service {
     if (reply.needsWholeStatus()) {
       withStatus(
           reply.scope(),
-          held -> notes.select(held, Limits.FRAME_BYTES, Long.MAX_VALUE),
+          held -> notes.select(held, Limits.FRAME_BYTES),
           status -> readings.answer(reply, () -> unlessCut(status.get())));
     } else {
       withStatus(
           reply.scope(),
-          held -> notes.selectBeforePages(usage.lastUsedFirst(held)),
+          held -> notes.selectBeforePages(usage.lastUsedFirst(held), shop::nowMs),
           status -> readings.answer(reply, status));
     }
   }
