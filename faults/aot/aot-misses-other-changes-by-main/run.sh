@@ -41,7 +41,7 @@ change() {
   restore
   plain "$@"
   restore
-  timeout 60 "$launcher" java --aot aot -- $jvm -Xlog:class+load:file=loads.log::filecount=0 "$@" </dev/null >got 2>got.err
+  timeout 60 "$launcher" java --aot aot -- $jvm -Xlog:class+load,aot:file=loads.log::filecount=0 "$@" </dev/null >got 2>got.err
   echo "exit $?" >>got
   if [ "$1" = -p ]; then used_cache_for_the_jdk; else used_cache; fi
   compare "$title"
