@@ -22,6 +22,6 @@ The tools count a build's idle time from its last use or the last gap, whichever
 
 ## What is left
 
-- A node that stopped in order, and whose next process never reached a peer, leaves no gap when it is replaced. That process served nobody, but it may have been asked.
+- A node that stopped in order, and whose next process never reached a peer, leaves no gap when it is replaced. That process served nobody, but it may have been asked. `faults/cluster/use-after-a-hand-over-is-lost` shows it.
 - A crash that keeps the disk leaves no gap. On a cut-off node it can lose a first use of the last second, or the last 10 s of a longer one.
 - An old disk that nobody recognizes leaves no gap.
