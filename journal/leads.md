@@ -5,7 +5,7 @@ Model testers and authors left these. None has a script. The files in [reviews](
 ## The service
 
 - A seeder's service runs for about 10 ms after its agents' last events.
-- The order of the jars in `lib/*` counts for an AOT cache, which may then not fit on another host.
+- Some [suspicions about starts](suspicions-about-starts.md) are true and not fixed, and some are not judged.
 - A symbol's wrong address is believed if it lies inside its own section.
 
 ## Seeding
