@@ -18,7 +18,7 @@ Model testers left these leads on the launcher, AOT caches and the chart at 5a99
 
 | Lead | Result |
 | --- | --- |
-| A `#!` file's process loses its name under `LD_PRELOAD` | **True.** `/proc/self/comm` says `java`, where plain `java` has the script's name. The JVM would have to set its own name, since `execve` resets it. |
+| A `#!` file's process loses its name under `LD_PRELOAD` | **True.** `/proc/self/comm` says `java`, where plain `java` has the script's name. It is [an open case](bugs/preload-renames-a-scripts-process.md). |
 | `--aot` beside the flight recorder or JMX | The JVM writes three lines to standard error about the added module. It still uses the cache, and the answer is right. |
 | A helper's arguments under `ulimit -f 0` | They do not arrive. With another `-Xmx` than the cache's, the start does without the cache, and wrongly blames the layout. The answer is right. |
 | Eight to ten descriptors | A short program answered rightly with each. |

@@ -107,13 +107,18 @@ def check_opting_in():
 
     sized, size = template({}), {"cpu": "100m", "memory": "32Mi"}
     sized["spec"]["containers"][0]["resources"] = {"requests": size, "limits": size}
-    annotated = admitted(sized | {"metadata": template(OPT_IN)["metadata"]})
-    spec = {"replicas": 0, "selector": {"matchLabels": {"app": "shop"}}, "template": sized}
-    deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "shop"}, "spec": spec}
-    api.must("kubectl create -n production -f -", text=json.dumps(deployment))
-    api.must(f"kubectl patch -n production deployment shop --patch-file {deploy}/opt-in.yaml")
-    patched = admitted(api.get("production", "deployment/shop")["spec"]["template"])
-    assert patched == annotated, f"opt-in.yaml gives\n{patched}\nand the annotation\n{annotated}"
+    for name, pod in ("shop", sized), ("unsized", template({})):
+        annotated = admitted(pod | {"metadata": template(OPT_IN)["metadata"]})
+        if pod is not sized:
+            # A patch cannot copy the service's resources, and nothing else may differ.
+            assert annotated["initContainers"][0]["resources"] == annotated["containers"][0]["resources"]
+            annotated["initContainers"][0]["resources"] = {"requests": size, "limits": size}
+        spec = {"replicas": 0, "selector": {"matchLabels": {"app": "shop"}}, "template": pod}
+        deployment = {"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": name}, "spec": spec}
+        api.must("kubectl create -n production -f -", text=json.dumps(deployment))
+        api.must(f"kubectl patch -n production deployment {name} --patch-file {deploy}/opt-in.yaml")
+        patched = admitted(api.get("production", f"deployment/{name}")["spec"]["template"])
+        assert patched == annotated, f"opt-in.yaml gives\n{patched}\nand the annotation\n{annotated}"
 
 
 def roll_out():

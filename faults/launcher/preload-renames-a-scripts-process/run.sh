@@ -1,0 +1,11 @@
+#!/bin/sh
+# With libfleetwarm.so in LD_PRELOAD, the process of a Java script with a "#!" line is called java, and not by the script's name.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/launcher/hello.sh"
+ln -s "$bin/java" java
+printf '#!./java --source 25\nvoid main() throws Exception { IO.print(Files.readString(Path.of("/proc/self/comm"))); }\n' >sales
+chmod +x sales
+./sales >expected 2>log || broken "$(cat log)"
+LD_PRELOAD=$installed/lib/libfleetwarm.so ./sales >got 2>log || broken "$(cat log)"
+compare "the process's name"
+finish
