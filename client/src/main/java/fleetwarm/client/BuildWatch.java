@@ -83,7 +83,7 @@ public final class BuildWatch implements AutoCloseable {
           new Download(call, new Pace(links.size()), Clock.after(ANSWER_MS))
               .answer(Answer.Segments.class);
       node = call.link.index;
-      listener.hear(head.isRevoked(), call.counted(head.purges()));
+      listener.hear(head.isRevoked(), call.counted(head));
     } catch (MalformedException | SealException e) {
       throw new IOException(e.getMessage(), e);
     } finally {

@@ -206,6 +206,13 @@ final class Call implements Runnable {
     return sender;
   }
 
+  /** The count in its answer to a poll. A node that names no sender tells none. */
+  PurgeCount counted(Answer.Segments head) {
+    return Objects.requireNonNull(outgoing).sender() == null
+        ? PurgeCount.UNKNOWN
+        : counted(head.purges());
+  }
+
   /** A count of purges from its answer. */
   PurgeCount counted(long purges) {
     return new PurgeCount(Objects.requireNonNull(sender).cluster(), purges);

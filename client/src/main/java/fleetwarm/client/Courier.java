@@ -153,7 +153,8 @@ final class Courier {
   /** A node that has copied a purge from its peers dates it too late, so the earliest counts. */
   private void date(Answer.Acknowledged ack, long highestEpoch) {
     long more = Epochs.purgesBefore(ack.epoch()) - Epochs.purgesBefore(highestEpoch);
-    long byNs = Clock.after(-ack.purgeAgeMs());
+    // A node that was rolled back tells no age, and can have purged nothing since.
+    long byNs = Clock.after(ack.purgeAgeMs() == 0 ? -Long.MAX_VALUE : -ack.purgeAgeMs());
     if (more > 0 || (more == 0 && byNs - purgedByNs < 0)) {
       purgedByNs = byNs;
     }

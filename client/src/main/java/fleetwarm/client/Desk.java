@@ -53,7 +53,7 @@ final class Desk {
 
   /** Takes what an answer to a poll says of revocations and purges. */
   void hear(Answer.Segments head, Call call) {
-    PurgeCount told = call.counted(head.purges());
+    PurgeCount told = call.counted(head);
     purges.learn(told, head.isCurrent());
     inbox.hear(head, told, warmth);
   }

@@ -20,6 +20,8 @@ public record PurgeCount(long cluster, long count) {
    * @param isCurrent false if that node may be behind its peers
    */
   PurgeCount after(PurgeCount told, boolean isCurrent) {
-    return isCurrent || told.cluster != cluster || told.count > count ? told : this;
+    return told.isKnown() && (isCurrent || told.cluster != cluster || told.count > count)
+        ? told
+        : this;
   }
 }

@@ -102,7 +102,12 @@ public final class Incoming {
 
   /** The start of the nonce, which a client of any release draws once. */
   public long caller() {
-    return ByteBuffer.wrap(Sealer.nonce(body)).getLong();
+    return callerOf(body);
+  }
+
+  /** The {@link #caller} of a sealed request. */
+  public static long callerOf(byte[] frame) {
+    return ByteBuffer.wrap(Sealer.nonce(frame)).getLong();
   }
 
   /** False for clients of 5a990681 and earlier, which take a purge for a retire. */

@@ -38,9 +38,11 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
    *
    * @param id the same at every node
    * @param silentMs how long ago that was
-   * @param isOld whether it is of 5a990681 or earlier
+   * @param mayKeepCode whether it may be a KeyedCache of 5a990681, which reports drops that it has
+   *     not made
    */
-  public record Instance(long id, String state, long silentMs, Contact contact, boolean isOld) {}
+  public record Instance(
+      long id, String state, long silentMs, Contact contact, boolean mayKeepCode) {}
 
   static Roll read(ByteReader in) {
     Roll roll =
@@ -66,7 +68,7 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
     out.unsigned(instances.size());
     for (Instance each : instances) {
       out.unsigned(each.id()).string(each.state()).unsigned(each.silentMs());
-      Fields.writeFlag(out.unsigned(each.contact().ordinal()), each.isOld());
+      Fields.writeFlag(out.unsigned(each.contact().ordinal()), each.mayKeepCode());
     }
   }
 }

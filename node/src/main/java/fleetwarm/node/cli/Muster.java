@@ -31,7 +31,7 @@ final class Muster {
   private static final String LOST =
       "has fallen silent within the last hour, so it is frozen, cut off or on a dead host";
   private static final String MAY_KEEP =
-      "embeds release 5a990681, whose KeyedCache confirms a drop but keeps the code";
+      "may embed release 5a990681, whose KeyedCache confirms a drop but keeps the code";
 
   private record Word(String state, long atMs, boolean hasDropped, Contact contact) {}
 
@@ -97,7 +97,7 @@ final class Muster {
     if (!instance.state().equals(Census.REVOKED)) {
       return instance.state();
     }
-    return instance.isOld() && notes.textOf(Note.Kind.PROGRAM).isEmpty()
+    return instance.mayKeepCode() && notes.textOf(Note.Kind.PROGRAM).isEmpty()
         ? MAY_KEEP
         : Census.REVOKED;
   }

@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Roster;
@@ -67,6 +68,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private boolean answering;
   private boolean closing;
   private boolean hasShownKey;
+  private long lastCaller;
+
+  /** Whether it is a proxy's, whose silence says nothing of any one client. */
+  private volatile boolean isShared;
 
   // Guarded by this.
   private @Nullable AtomicInteger countedIn;
@@ -174,6 +179,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void noteKey(byte[] frame) {
+    long caller = Incoming.callerOf(frame);
+    if (lastCaller != 0 && caller != lastCaller) {
+      isShared = true;
+    }
+    lastCaller = caller;
     hasShownKey = hasShownKey || admission.spare(socket, frame);
   }
 
@@ -211,7 +221,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public boolean hasTimedOut() {
-    return deadline.hasTimedOut();
+    return deadline.hasTimedOut() && !isShared;
   }
 
   @Override

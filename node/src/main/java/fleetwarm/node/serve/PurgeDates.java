@@ -28,7 +28,7 @@ final class PurgeDates {
   /** Only an age leaves the node, so no two clocks need agree. */
   long ageMs(Hash build) {
     byte[] date = shelf.note(nameOf(build));
-    return Math.max(0, wallClock.millis() - (date == null ? 0 : new ByteReader(date).unsigned()));
+    return Math.max(1, wallClock.millis() - (date == null ? 0 : new ByteReader(date).unsigned()));
   }
 
   private static String nameOf(Hash build) {

@@ -8,6 +8,7 @@ import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.replica.View;
+import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -217,10 +218,15 @@ public final class Service {
 
   private void noteOldStart(Request request, Reply reply) {
     if (!reply.knowsPurges()
+        && !reply.isReader()
         && request instanceof Request.OfBuild asked
         && (reply.isFirst()
             || (asked instanceof Request.Follow follow && follow.cursor().isStart()))) {
-      oldPublishers.noteStart(shop.shelf().build(asked.fingerprint()).id(), reply.caller());
+      BuildId build = shop.shelf().build(asked.fingerprint()).id();
+      if (oldPublishers.noteStart(build, reply.caller())) {
+        Request.Publish pass = OldPublishers.passOf(build, reply.caller());
+        shop.replica().withReplica(replica -> replica.publish(pass, answer -> {}));
+      }
     }
   }
 

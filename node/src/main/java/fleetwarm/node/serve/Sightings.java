@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,21 +30,34 @@ final class Sightings {
   /** By then each instance that found no room has asked again. */
   private static final long OVERFLOW_MS = Heartbeat.LONGEST_WAIT_MS + Roll.RETURN_MS;
 
+  /** States that runtimes of 5a990681 report, but not its KeyedCache. */
+  private static final Set<String> OF_OLD_RUNTIMES =
+      Set.of(
+          Census.WARM,
+          Census.SEEDING,
+          "no entries",
+          "has not yet run a method that has an entry",
+          "most entries' claims fail",
+          "some work runs outside saved code");
+
   /** A poll beside a download has a connection of its own. */
   private record Key(Hash fingerprint, long id, boolean isBeside) {}
 
   private static final class Sighting {
     final long atMs;
-    final boolean isOld;
+    final boolean mayKeepCode;
     String state;
     @Nullable Reply connected;
     boolean isLost;
     long endedAtMs;
 
-    Sighting(String state, long atMs, Reply reply) {
+    Sighting(String state, long atMs, Reply reply, @Nullable Sighting before) {
       this.state = state;
       this.atMs = atMs;
-      isOld = !reply.knowsPurges();
+      mayKeepCode =
+          !reply.knowsPurges()
+              && !OF_OLD_RUNTIMES.contains(state)
+              && (before == null || before.mayKeepCode);
       connected = reply;
     }
 
@@ -71,7 +85,7 @@ final class Sightings {
 
     synchronized Roll.Instance of(long id, long nowMs) {
       Contact contact = contact(nowMs);
-      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), contact, isOld);
+      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), contact, mayKeepCode);
     }
   }
 
@@ -94,7 +108,7 @@ final class Sightings {
     Book book = bookOf(follow.fingerprint());
     Key key = new Key(follow.fingerprint(), reply.caller(), follow.cursor().looksBack());
     if (book.sightings.size() < MOST || book.sightings.containsKey(key)) {
-      book.sightings.put(key, new Sighting(follow.state(), nowMs, reply));
+      book.sightings.put(key, new Sighting(follow.state(), nowMs, reply, book.sightings.get(key)));
     } else {
       book.wholeFromMs = nowMs + OVERFLOW_MS;
     }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine.RunLast;
 
 class CommandsTest {
   record Result(int status, String out, String err) {}
@@ -108,6 +109,9 @@ class CommandsTest {
         Main.commandLine()
             .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
+            // A strategy that was made before another test's node replaced System.err undoes
+            // setErr.
+            .setExecutionStrategy(parsed -> new RunLast().execute(parsed))
             .execute(args);
     return new Result(status, out.toString(), err.toString());
   }

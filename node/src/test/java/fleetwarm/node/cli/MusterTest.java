@@ -29,7 +29,7 @@ class MusterTest {
   }
 
   private static Roll.Instance word(String state, long silentMs, Contact contact) {
-    return new Roll.Instance(7, state, silentMs, contact, /* isOld= */ false);
+    return new Roll.Instance(7, state, silentMs, contact, /* mayKeepCode= */ false);
   }
 
   @Test
