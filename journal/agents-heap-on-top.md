@@ -39,3 +39,7 @@ They now get the next encoding. Running them as plain `java` would make every se
 - Logs, `jcmd GC.heap_info`, Flight Recorder and G1's derived `MaxNewSize` show the real heap. So does `Runtime` in the `premain` of an agent that comes before ours.
 - Nothing is added at the end of compressed references, just under 32 GB. The agent then stops, but keeps the classes that it has loaded by then. Nothing is added either if the agent is injected without the library.
 - The amount is fixed. Nothing stops the agent from taking more, though we have never measured that.
+
+## Why three tests cannot be as they were
+
+`heap-takes-the-low-addresses`, `heap-of-31-gb-is-another-build` and `OperatorIT` once demanded plain `java`'s encoding for `-Xmx2g` or `-Xmx30g`. Such a heap fills all addresses from 2 GB to the end of its encoding's range. With any room added, it must either start below 2 GB, which the first test forbids, or take the next encoding. So the second test now pins both sides of each border by fixed sizes, and none can move unnoticed.

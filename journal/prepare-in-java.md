@@ -10,6 +10,6 @@
 
 **Why Java does not start the service.** `ProcessBuilder` closes inherited descriptors, and encodes arguments in the locale's charset, which is ASCII in most image builds. Our JVM must also lack `JAVA_TOOL_OPTIONS`, which the service must have. The price is that `Training` gets its children's statuses from `ProcessHandleImpl` by reflection. Only JDK 25 gets that far.
 
-**Cost.** A JVM of ours now waits beside the one that makes the file, so a chosen seeder asks for 60 MB more. A fetch starts one JVM fewer. A folder whose path is not ASCII needs a locale that has its letters: the launcher gives our JVM `C.UTF-8` if the path is UTF-8 and the locale is not. Any other such path is refused by name.
+**Cost.** A JVM of ours now waits beside the one that makes the file, so a chosen seeder asks for 60 MB more. A fetch starts one JVM fewer. SIGQUIT now prints a dump of threads, as in any JVM, and no longer ends the command. A folder whose path is not ASCII needs a locale that has its letters: the launcher gives our JVM `C.UTF-8` if the path is UTF-8 and the locale is not. Any other such path is refused by name.
 
 **Tests.** The 48 enforced cases of `faults/aot` passed unchanged. `prepare-changes-the-services-surroundings` is new, and passes for the C version too.
