@@ -11,7 +11,7 @@
 | Which path? | From the nearest of the first roots and the current folder, or else the absolute one | One release may lie in any folder, and two may lie side by side. |
 | The file is absent. | It is another release. | `fees-1.jar` becomes `fees-2.jar`. |
 | The instance has declared the file. | The proviso holds. | `--plugin-path` says that it may differ, and leaves the fingerprint as it is. |
-| The class is its jar's `Agent-Class`. | No proviso, nor for any later file | A tool is no part of a release, and loads further jars of its own. |
+| A Java agent has been attached. | No more provisos | A tool is no part of a release, and [may load any jar](bugs/tools-library-makes-the-fleet-cold.md). |
 | The file was written since the start. | No proviso | No instance has it yet. [That case is open](bugs/entries-before-a-copied-plugin-stay.md). |
 
 **What no design can do.** Until a seeder loads the class, nothing that it has read tells the two releases apart. So the other release runs the entries until then, and for good if the seeder dies before its proviso is saved. If both had seeded before, the proviso's release keeps the entries of both. Holding all entries back until a seeder has finished would not help, as the class can come later still. Each entry's claims are checked in any case.

@@ -10,4 +10,4 @@
 
 **Cost.** A seeder that gives up tells the election within about a second, not at once.
 
-**Test.** `StandingTest`. It has no counterpart without the fix, and the disagreements were not shown on real instances.
+**Test.** `faults/seeding/full-code-cache-counts-as-seeding`, which failed without the fix, and `StandingTest`. The dead reader has no test.

@@ -26,8 +26,6 @@ public final class Strays {
   /** The archives that were covered at some look. */
   private final Set<File> archives = new HashSet<>();
 
-  private boolean hasMetATool;
-
   public Strays(Coverage coverage) {
     this.coverage = coverage;
   }
@@ -55,17 +53,10 @@ public final class Strays {
     return adviceFor(file, folder != null && Archive.isCode(file.getName()) ? folder : file, sum);
   }
 
-  /**
-   * For the location of a stray. Null if it says nothing of the release: it was made at run time,
-   * or is an attached tool's, as any later one may be.
-   */
-  public @Nullable Proviso provisoFor(Location stray, String className) {
+  /** For the location of a stray. Null if it was made at run time. */
+  public @Nullable Proviso provisoFor(Location stray) {
     try {
-      Proviso proviso = hasMetATool ? null : Proviso.on(stray.file(), coverage.launch);
-      if (proviso != null && stray.isArchive()) {
-        hasMetATool = Manifest.of(stray.file()).attribute("Agent-Class").trim().equals(className);
-      }
-      return hasMetATool ? null : proviso;
+      return Proviso.on(stray.file(), coverage.launch);
     } catch (IOException e) {
       return null;
     }

@@ -8,6 +8,7 @@ import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Definitions.Definition;
 import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.LoadedClasses;
+import fleetwarm.hotspot.vm.Loaders;
 import java.io.File;
 import java.util.HashSet;
 import java.util.Queue;
@@ -98,8 +99,11 @@ final class ClassWatch {
     if (advice != null || location.isArchive()) {
       judged.add(url);
     }
-    if (advice != null && provided.add(location.file())) {
-      Proviso proviso = strays.provisoFor(location, name);
+    // A tool's files are no part of the release, and it may load any.
+    if (advice != null
+        && provided.add(location.file())
+        && !new Calls(new Loaders()).wasAToolAttached()) {
+      Proviso proviso = strays.provisoFor(location);
       if (proviso != null) {
         provisos.add(proviso);
       }

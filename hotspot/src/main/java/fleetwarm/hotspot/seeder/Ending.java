@@ -19,10 +19,11 @@ import jdk.internal.misc.Signal;
  */
 public final class Ending {
   private final Loaders loaders = new Loaders();
+  private final Calls calls = new Calls(loaders);
 
   /** Whether a signal has gone to any handler in Java, the JVM's own or the service's. */
   public boolean isSignalled() {
-    return wasCalled(Signal.class, "dispatch", "(I)V");
+    return calls.wasCalled(Signal.class, "dispatch", "(I)V");
   }
 
   /** Whether the service ends by itself, and is known to do so with status 0. */
@@ -38,7 +39,7 @@ public final class Ending {
   /** Which thread died of an exception is not known, so any may have been the main one. */
   private boolean hasMainReturned() {
     return hasMainBegun()
-        && !wasCalled(Thread.class, "dispatchUncaughtException", "(Ljava/lang/Throwable;)V");
+        && !calls.wasCalled(Thread.class, "dispatchUncaughtException", "(Ljava/lang/Throwable;)V");
   }
 
   /** The launcher reports by itself what the class's initializer or constructor throws. */
@@ -80,18 +81,5 @@ public final class Ending {
       }
     }
     return false;
-  }
-
-  /** A method that this JDK lacks counts as called. */
-  private boolean wasCalled(Class<?> type, String name, String descriptor) {
-    Vm vm = new Vm(loaders);
-    try {
-      VmMethod method = vm.classOf(type).method(name, descriptor);
-      return method == null || MethodState.callsOf(method) > 0;
-    } catch (Redefined e) {
-      return wasCalled(type, name, descriptor);
-    } finally {
-      vm.release();
-    }
   }
 }

@@ -15,7 +15,7 @@ class ProvisoTest extends Builds {
     jar("other/plugins/fees.jar", "Fee.class", "2");
     jar("renamed/plugins/fees-2.jar", "Fee.class", "2");
 
-    byte[] proviso = requireNonNull(provisoFor("one/plugins/fees.jar", "Fee")).encode();
+    byte[] proviso = requireNonNull(provisoFor("one/plugins/fees.jar")).encode();
 
     assertThat(release("copy").objectionTo(proviso)).isNull();
     assertThat(release("other").objectionTo(proviso)).contains("/other/plugins/fees.jar");
@@ -26,22 +26,19 @@ class ProvisoTest extends Builds {
   }
 
   @Test
-  void toolsAndFilesMadeAtRunTime_getNone() throws Exception {
-    jar("tool.jar", "META-INF/MANIFEST.MF", "Agent-Class: Tool\n", "Tool.class", "1");
+  void filesMadeAtRunTime_getNone() throws Exception {
     startNow();
     write("work/Page.class", "1");
 
-    assertThat(provisoFor("tool.jar", "Tool")).isNull();
-    assertThat(provisoFor("tool.jar", "Library")).isNotNull();
-    assertThat(provisoFor("work", "Page")).isNull();
+    assertThat(provisoFor("work")).isNull();
   }
 
   private Fingerprint release(String name) {
     return launched("-Djava.class.path=DIR/" + name + "/app.jar");
   }
 
-  private @Nullable Proviso provisoFor(String stray, String className) {
+  private @Nullable Proviso provisoFor(String stray) {
     Location location = new Location(folder.resolve(stray).toFile(), "");
-    return new Strays(release("one").coverage()).provisoFor(location, className);
+    return new Strays(release("one").coverage()).provisoFor(location);
   }
 }
