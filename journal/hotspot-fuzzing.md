@@ -146,3 +146,14 @@ On `4badc74`, `lab/src/test/sh/real-programs.sh`. The plain, the seeding and the
 ## 2,000 seeds at 9f0f4f77
 
 `fleetwarm lab fuzz --java --programs 2000 --batch 50` found no fault on Temurin 25.0.3, with G1, the serial and the parallel collector in turn.
+
+## With ZGC's forced collections
+
+c0d4fbfc had dropped the collection that ZGC was made to start every 0.1 s. It is back. `fleetwarm lab fuzz --java --batch 50 --collectors Z,G1,Serial,Z,Parallel` then found no fault in these seeds:
+
+| Seeds | Under ZGC | Code |
+| --- | --- | --- |
+| 0 to 1,199 | 500 | fa5ca047, with those collections |
+| 1,200 to 1,349 | 50 | cb891170, before its last rebase |
+
+That falls short of 2,000, and none ran on the last commit. The machine was overloaded, and the run was stopped for the checks' sake.

@@ -14,6 +14,6 @@ The first failure must go unreported, because a JVM has only four errors with ro
 
 **Cost.** Each slow allocation of C2's code looks up two blobs, and in shared code makes a binary search. One that fails for good takes its collections twice. Neither was timed.
 
-**Left.** JDK 21 has no such flag for a thread, and keeps the difference. No case runs out of heap just at a lambda's allocation.
+**Left.** The top frames are still missing where C2 has removed an object that the frame needs, [since the error could go unreported there](unreported-allocation-skips-the-exit.md). JDK 21 has no such flag for a thread, and keeps the difference. No case runs out of heap just at a lambda's allocation.
 
 **Test.** `faults/claims/full-heap-trace-lacks-its-frames`, and `faults/claims/failed-allocations-keep-their-frames` with five more ways. Both fail without the fix.

@@ -18,7 +18,9 @@
 | A dot product | 602 | 793 |
 | The length of a path, with a square root | 2,496 | 2,795 |
 
-So such arithmetic counts as a handicap, and an instance hands that code over to its own compilers if it takes 0.8% of the time.
+So such arithmetic counts as a handicap, and an instance hands that code over to its own compilers if it takes 0.8% of the time. Where nothing is handed over, the cost stays for good: beside a virtual thread under G1, a model tester measured 769 ns in place of 75 for a loop over floats.
+
+A seeder of the sample `routes` had published 2,907 methods when `explain` listed none as refused for a NaN. The other samples were not run.
 
 **Left.** The JVM's own compilers still change the bits, as under plain `java`.
 

@@ -86,6 +86,9 @@ final class FailedAllocations {
     p.set(high, middle);
     p.jump(search);
     p.mark(found);
+    // The frame would first need the objects that C2 has removed, and their failure goes
+    // unreported.
+    p.jumpUnlessZero(p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4), no);
     Word flags = p.load(row, VmTables.offset("PcDesc::_flags"), 4);
     p.give(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")));
     p.mark(no);

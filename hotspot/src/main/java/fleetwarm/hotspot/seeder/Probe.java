@@ -134,7 +134,11 @@ final class Probe {
     while (tap.isOpen()) {
       require(System.nanoTime() - deadlineNs < 0, "C2 does not compile its probe");
       Steering.compile(method);
-      Compilation next = tap.await(WAIT_MS) ? tap.take(vm) : null;
+      // C2 may be resting for an allocation that waits for this view's classes.
+      vm.release();
+      boolean hasRecord = tap.await(WAIT_MS);
+      method.holder.pin();
+      Compilation next = hasRecord ? tap.take(vm) : null;
       if (next != null && next.method().address == method.address) {
         return next;
       }

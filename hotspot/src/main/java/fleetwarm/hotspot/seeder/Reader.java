@@ -15,6 +15,7 @@ import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Schedule.Stage;
 import fleetwarm.hotspot.seeder.Settling.Phase;
+import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
@@ -150,6 +151,7 @@ final class Reader implements Runnable {
   /** No code may be shared that was compiled before the tripwires. */
   private static Tap openTap() {
     Tripwires.layForStatics();
+    Holds.neverWaitHere();
     return new Tap();
   }
 

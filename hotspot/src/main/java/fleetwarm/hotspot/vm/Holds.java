@@ -25,8 +25,9 @@ public final class Holds {
   private static final long COUNTS = Raw.allocate(2 * Long.BYTES);
 
   /** Under it each thread has the number of its own holds. */
-  private static final Word KEY = Word.of(Native.newThreadKey(0));
+  private static final long KEY_NUMBER = Native.newThreadKey(0);
 
+  private static final Word KEY = Word.of(KEY_NUMBER);
   private static final long GET = Native.function("pthread_getspecific");
   private static final long SET = Native.function("pthread_setspecific");
   private static final long NAP = Native.function("usleep");
@@ -49,6 +50,11 @@ public final class Holds {
 
   public static void end() {
     Native.call(END, 0, 0, 0);
+  }
+
+  /** For a thread on which others wait during their holds. Its allocations then fail at once. */
+  public static void neverWaitHere() {
+    Native.call(SET, KEY_NUMBER, Native.call(GET, KEY_NUMBER, 0, 0) + 1, 0);
   }
 
   /** For good, in the heap and in the metaspace. */
@@ -183,6 +189,6 @@ public final class Holds {
   private static void napOutsideTheVm(Procedure p, Word thread) {
     VmProcedure.leaveVm(p, thread);
     p.call(NAP, NAP_US);
-    VmProcedure.enterVm(p, thread);
+    VmProcedure.enterVm(p, thread, /* maySuspend= */ false);
   }
 }

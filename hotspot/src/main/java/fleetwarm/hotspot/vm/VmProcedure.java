@@ -61,12 +61,17 @@ public final class VmProcedure {
 
   /** From native state, after any safepoint that is under way. */
   public static void enterVm(Procedure code, Word thread) {
+    enterVm(code, thread, /* maySuspend= */ true);
+  }
+
+  /** Without {@code maySuspend}, a suspension takes effect when the thread leaves the VM's call. */
+  static void enterVm(Procedure code, Word thread, boolean maySuspend) {
     Label awake = code.label();
     Label ready = code.label();
     code.store(thread, STATE, IN_VM, 4);
     code.fence();
     code.jumpIfZero(code.and(code.load(thread, POLL), 1), awake);
-    code.call(SAFEPOINT, thread, Word.ONE, Word.ZERO);
+    code.call(SAFEPOINT, thread, maySuspend ? Word.ONE : Word.ZERO, Word.ZERO);
     code.mark(awake);
     code.jumpIfZero(
         code.and(code.load(thread, SUSPEND, 4), Unpublished.THREAD_DEOPTIMIZES_OBJECTS), ready);

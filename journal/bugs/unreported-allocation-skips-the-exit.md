@@ -1,0 +1,13 @@
+# An instance outlived `ExitOnOutOfMemoryError`
+
+**Found by** a model tester, in a fresh fix.
+
+**Showed as.** Shared code filled the heap, and the service caught the error and ran on.
+
+**Cause.** The failure was [left for the interpreter to report](full-heap-trace-lacks-its-frames.md). But the frame first needed an object that C2 had removed. HotSpot throws without a report if it has no room for that.
+
+**Fix.** An allocation in such a frame fails in the usual way.
+
+**Cost.** Its trace lacks the top frames, as in hot code under plain `java`.
+
+**Test.** `faults/claims/unreported-allocation-skips-the-exit`. It is the tester's. In the author's one run without the fix it passed, so it does not always show the bug.
