@@ -7,6 +7,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 - [A seeder's exit](a-seeders-exit.md)
 - [The AOT key](aot-key.md)
+- [`prepare --aot` in Java](prepare-in-java.md)
 - [Which hooks put C2 into a state that HotSpot never does?](hooks-on-c2.md)
 - [Sharing C2's own code](c2-code.md)
 - [Reviews of the stock JVM's sharing](hotspot-review.md)
@@ -20,10 +21,12 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [What a service can tell](what-a-service-can-tell.md)
 - [Telling secrets from constants on the stock JVM](secrets-on-the-stock-jvm.md)
 - [Starting the agent](starting-the-agent.md)
+- [Starting the agent without `java.instrument`](starting-without-a-module.md)
 - [A client that the service cannot see](unseen-client.md)
 - [A pack that the service's heap does not notice](off-the-heap.md)
 - [Counting warm instances](counting-warm-instances.md)
 - [A build is what its roots hold](roots.md)
+- [Provisos](provisos.md)
 - [`await` passes on evidence](evidence-for-await.md)
 - [Keeping recursions within the stack](stack-depth.md)
 - [Folding only what a clean JVM holds](clean-values.md)
@@ -98,12 +101,14 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Idle followers](idle-followers.md)
 - [Herds on one machine](herds.md)
 - [Checking the store before each acknowledgement](checking-the-store.md)
+- [Mending a damaged table](mending-tables.md)
 - [A pack needs a majority](packs-need-a-majority.md)
 - [Memory with many followed builds](many-followed-builds.md)
 - [Peers race a member's addresses](racing-addresses.md)
 - [A company's load on five nodes](a-companys-load.md)
 - [Relays and near nodes](relays-and-near-nodes.md)
 - [Letting old builds expire](expiry.md)
+- [Uses that are lost with a disk](lost-uses.md)
 - [Changing the members](changing-members.md)
 - [What a rollout costs the nodes](what-a-rollout-costs-the-nodes.md)
 - [Why the feeds of 50 seeded builds were late](late-feeds.md)
@@ -141,6 +146,13 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [The independent check](independent-check.md)
 - [Checks in under 20 minutes](faster-checks.md)
 - [Finding unsteady tests](unsteady-tests.md)
+
+## Suspicions
+
+- [Suspected faults of builds and seeding](suspicions-about-builds.md)
+- [Suspected false successes of commands](suspicions-about-commands.md)
+- [Suspicions about starts](suspicions-about-starts.md)
+- [Suspected losses, and what became of them](suspicions-about-the-store.md)
 
 ## Earlier figures
 

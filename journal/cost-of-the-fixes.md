@@ -9,3 +9,15 @@ The two commits ran `fleetwarm lab bench java --quick --cores 3-7 --at-once 5` i
 | Steady speed (% of plain `java`) | 100.6, 104.3, 110.3 | 100.9, 100.2, 101.3 |
 
 The newer one is worse in two rounds of three. Only the first round's speed was paired with a twin. No single fix was timed, and nothing on the nodes, under G1 or with `-Xmx2g`.
+
+## The checks for NaNs, and the fixes beside them
+
+The same command with `--service routes`, which computes with floating-point numbers:
+
+| | 748aea34 | 15829c89 |
+| --- | --- | --- |
+| Lost capacity, median of five starts (s) | 3.01, 1.76, 1.52 | 1.87, 1.42, 1.66 |
+| The worst start (s) | 3.42, 2.28, 2.21 | 3.02, 2.07, 1.92 |
+| Steady speed (% of plain `java`) | 113.2, 119.5, 110.5 | 105.9, 104.8, 98.6 |
+
+Steady speed fell in every round, by 7 to 15 points. The checks for NaNs are the likely cause, but were not timed alone. Parity on the nodes, the sums of classes in a JVM that may seed, and starts with a module path were not timed.
