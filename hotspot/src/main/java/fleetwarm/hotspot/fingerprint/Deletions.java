@@ -93,7 +93,7 @@ final class Deletions {
     Class<?> parent = type.getSuperclass();
     return !type.isArray()
         && !type.isHidden()
-        && !type.getName().contains("$$")
+        && !type.getName().contains("_$$")
         && (parent == null || !parent.getName().equals("java.lang.reflect.Proxy"));
   }
 

@@ -32,9 +32,15 @@ public final class Standing {
     }
   }
 
-  /** It can publish nothing more. */
-  public void giveUp(String why) {
+  /** It can publish nothing more. Tells whether that is news, which the listener has heard. */
+  public synchronized boolean giveUp(String why) {
+    boolean isNews = !hasGivenUp();
     reach(State.UNABLE, why);
+    return isNews;
+  }
+
+  public synchronized boolean hasGivenUp() {
+    return state == State.UNABLE;
   }
 
   /** It has an entry for some method. */

@@ -49,7 +49,7 @@ final class ClassWatch {
         lookAt(next.name(), next.url(), next.sum(), judged);
       }
     }
-    return told.isEmpty();
+    return !setup.standing().hasGivenUp();
   }
 
   /** The same, and by the loaded classes too if any may have been missed. */
@@ -57,7 +57,7 @@ final class ClassWatch {
     if (glance() && (sawUnnamed || !Definitions.areAllNoted())) {
       lookAtLoaded();
     }
-    return told.isEmpty();
+    return !setup.standing().hasGivenUp();
   }
 
   private void lookAtLoaded() {
@@ -110,9 +110,7 @@ final class ClassWatch {
     }
     if (advice != null && told.size() < MOST_TOLD && told.add(advice)) {
       String why = "it has loaded a class from outside its build: ".concat(advice);
-      if (told.size() == 1) {
-        setup.standing().giveUp(why);
-      } else {
+      if (!setup.standing().giveUp(why)) {
         setup.log().println("fleetwarm: not seeding: ".concat(why));
       }
     }

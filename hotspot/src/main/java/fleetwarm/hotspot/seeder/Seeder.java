@@ -121,7 +121,6 @@ public final class Seeder implements Role, Observer<World> {
     if (objection != null) {
       isOfAnotherRelease = true;
       standing.giveUp(objection);
-      reader.finish(0);
     }
   }
 
