@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.fingerprint;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.hotspot.machine.Native;
@@ -10,7 +9,6 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.charset.Charset;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * we take names for UTF-8, and these do what {@code java.io} would do in such a locale.
  */
 public final class FileNames {
-  static final Charset CHARSET = Inode.PATHS.equals(US_ASCII) ? UTF_8 : Inode.PATHS;
-
   private static final int ACCESS = 21;
   private static final int READABLE = 4;
 
@@ -29,8 +25,8 @@ public final class FileNames {
   /** The file whose path has this text's bytes in UTF-8, or null if the locale has no such path. */
   public static @Nullable File of(String text) {
     byte[] bytes = text.getBytes(UTF_8);
-    String path = new String(bytes, CHARSET);
-    return Arrays.equals(path.getBytes(CHARSET), bytes) ? new File(path) : null;
+    String path = new String(bytes, Inode.NAMES);
+    return Arrays.equals(path.getBytes(Inode.NAMES), bytes) ? new File(path) : null;
   }
 
   public static boolean canRead(File file) {
@@ -77,6 +73,6 @@ public final class FileNames {
 
   private static boolean isOutOfReach(File file) {
     String path = file.getPath();
-    return !CHARSET.equals(Inode.PATHS) && path.getBytes(UTF_8).length != path.length();
+    return !Inode.NAMES.equals(Inode.PATHS) && path.getBytes(UTF_8).length != path.length();
   }
 }

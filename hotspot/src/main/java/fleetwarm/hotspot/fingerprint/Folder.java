@@ -46,7 +46,7 @@ final class Folder implements AutoCloseable {
       while (Raw.u1(entry + NAME + length) != 0) {
         length++;
       }
-      String name = new String(Raw.bytes(entry + NAME, length), FileNames.CHARSET);
+      String name = new String(Raw.bytes(entry + NAME, length), Inode.NAMES);
       if (!name.equals(".") && !name.equals("..")) {
         return name;
       }

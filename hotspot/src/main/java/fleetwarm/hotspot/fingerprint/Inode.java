@@ -1,5 +1,8 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import java.io.File;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Inode {
   /** That of paths in {@code java.io}. */
   static final Charset PATHS = Charset.forName(System.getProperty("sun.jnu.encoding"));
+
+  /** That of the paths that we give the kernel: see {@link FileNames}. */
+  static final Charset NAMES = PATHS.equals(US_ASCII) ? UTF_8 : PATHS;
 
   private static final int STAT = 4;
   private static final int LSTAT = 6;
@@ -77,7 +83,7 @@ public final class Inode {
       if (length < 0) {
         return link;
       }
-      File target = new File(new String(Raw.bytes(text, (int) length), FileNames.CHARSET));
+      File target = new File(new String(Raw.bytes(text, (int) length), NAMES));
       return target.isAbsolute() ? target : new File(link.getParentFile(), target.getPath());
     } finally {
       Raw.UNSAFE.freeMemory(text);
@@ -92,7 +98,7 @@ public final class Inode {
 
   /** A path in C's form, which the caller frees. */
   static long allocate(File file) {
-    byte[] bytes = file.getPath().getBytes(FileNames.CHARSET);
+    byte[] bytes = file.getPath().getBytes(NAMES);
     long path = Raw.allocate(bytes.length + 1L);
     Raw.put(path, bytes);
     return path;

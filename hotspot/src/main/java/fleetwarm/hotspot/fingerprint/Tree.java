@@ -114,7 +114,7 @@ final class Tree {
       if (way.leadsToCode && way.parent != null) {
         reader.passed(way.file, way.named);
         if (way.first != way) {
-          files.add(Hashes.placed(way.place, Hash.of(way.first.place.getBytes(FileNames.CHARSET))));
+          files.add(Hashes.placed(way.place, Hash.of(way.first.place.getBytes(Inode.NAMES))));
         }
       }
     }
