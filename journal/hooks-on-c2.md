@@ -24,7 +24,6 @@ A model then read every other hook. These verdicts come from reading the hooks a
 | `Profiles`, `Foresight`, `Graft` | Other counts and sizes; receivers that are initialized and fit the call | Kept |
 | `CompiledStores`, `CallChecks` | Tests that C2's own functions build | Kept |
 | `NanChecks` | The graph of `x != x`, and a trap before the instruction | Added later, and judged only by its author. The comparison's node is made as a subtraction's and given its kind. The disassembly shows that both constructors leave the same bytes otherwise. |
-| `Corrections`: allocations that may be made again | The mark that `clone` sets on its frame | Likewise |
 
 The reading found one more gap. If a parameter's class is missing in the seeder, C2 is in a state that HotSpot knows, but an instance's loader may find the class. Such code is now refused. No case shows that yet.
 

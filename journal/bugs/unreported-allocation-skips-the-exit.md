@@ -6,8 +6,8 @@
 
 **Cause.** The failure was [left for the interpreter to report](full-heap-trace-lacks-its-frames.md). But the frame first needed an object that C2 had removed. HotSpot throws without a report if it has no room for that.
 
-**Fix.** An allocation in such a frame fails in the usual way.
+**Fix.** That change is undone.
 
-**Cost.** Its trace lacks the top frames, as in hot code under plain `java`.
+**Cost.** A trace can lack its top frames again, as in hot code under plain `java`.
 
 **Test.** `faults/claims/unreported-allocation-skips-the-exit`. It is the tester's. In the author's one run without the fix it passed, so it does not always show the bug.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# An OutOfMemoryError has the interpreter's frames wherever C2 made an allocation of a call. A JVM gives only its first four a trace.
+# An OutOfMemoryError lacks its top frames wherever C2 made an allocation of a call. A JVM gives only its first four a trace.
 # shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"

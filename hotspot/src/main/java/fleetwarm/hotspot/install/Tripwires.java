@@ -63,7 +63,6 @@ public final class Tripwires {
       wires.watchResolution();
       NarrowThreads.watch(wires.detours, wires.discard);
       Descents.watch();
-      FailedAllocations.watch(wires.detours);
       watchesResolution = true;
     }
   }

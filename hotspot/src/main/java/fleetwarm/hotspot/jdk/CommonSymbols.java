@@ -234,8 +234,6 @@ public class CommonSymbols {
   public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
   public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
-  public static final String OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME =
-      "_ZN11OptoRuntime23deoptimize_caller_frameEP10JavaThread";
   public static final String OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA =
       "_ZN11OptoRuntime20_slow_arraycopy_JavaE";
   public static final String OS_CREATE_ATTACHED_THREAD =
