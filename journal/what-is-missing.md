@@ -28,6 +28,6 @@ Nothing bounds a seeder's latency. [A next release](inheriting-profiles.md) take
 
 **The small runtime** starts [slower](linking.md) than at ad5bf258 unless its build is prepared, by an eighth to a fifth, since it checks classes where `java` does.
 
-**Tests.** Some of the cases' programs are near copies. Some integration tests [fail if a node is held up](unsteady-tests.md). `seeder/seeder-works-on-after-its-exit` and `claims/long-loop-holds-up-collection` still depend on the clock.
+**Tests.** Some of the cases' programs are near copies. Some integration tests [fail if a node is held up](unsteady-tests.md). `seeder/seeder-works-on-after-its-exit` still depends on the clock.
 
 **Proof.** [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM. Intel processors have run only under emulation.
