@@ -12,6 +12,7 @@
 | The file is absent. | It is another release. | `fees-1.jar` becomes `fees-2.jar`. |
 | The instance has declared the file. | The proviso holds. | `--plugin-path` says that it may differ, and leaves the fingerprint as it is. |
 | A Java agent has been attached. | No more provisos | A tool is no part of a release, and [may load any jar](bugs/tools-library-makes-the-fleet-cold.md). |
+| The build has no entries. | No proviso, unless the seeder exits before it knows that | Without the exception, `late-plugin-parts-running-releases` failed once under `checks.stall`. |
 | The file was written since the start. | No proviso | No instance has it yet. [That case is open](bugs/entries-before-a-copied-plugin-stay.md). |
 
 **What no design can do.** Until a seeder loads the class, nothing that it has read tells the two releases apart. So the other release runs the entries until then, and for good if the seeder dies before its proviso is saved. If both had seeded before, the proviso's release keeps the entries of both. Holding all entries back until a seeder has finished would not help, as the class can come later still. Each entry's claims are checked in any case.

@@ -47,10 +47,17 @@ within() {
   done
 }
 
+# So that the next seeder begins its exit before it knows of the build's entries.
+pause_node() {
+  paused=$(pgrep -P "$node")
+  kill -STOP "$paused"
+  (sleep 5 && kill -CONT "$paused") &
+}
+
 batch 1 v1 || broken "without the plugin: $(cat await.out)"
 plain -cp v2/host Host 3
 {
-  within 60 has_code && ! batch 2 v1 plugin && within 30 grep -q 'another release' got.err
+  within 60 has_code && pause_node && ! batch 2 v1 plugin && within 30 grep -q 'another release' got.err
 } | timeout $LIMIT "$launcher" java --stats instance.json -- $jvm -Xlog:nmethod+install:file=installs.log:none:filecount=0 \
   -Xlog:jit+compilation=debug:file=compiles.log:none:filecount=0 -cp v2/host Host 3 >got 2>got.err
 echo "exit $?" >>got

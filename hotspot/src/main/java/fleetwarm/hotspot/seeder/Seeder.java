@@ -139,10 +139,7 @@ public final class Seeder implements Role, Observer<World> {
     for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
     }
-    // A build without entries has none to keep from other releases.
-    while (sharing.routineCount() > 0 && !reader.provisos.isEmpty()) {
-      publishFirst(Provisos.ROUTINE, new ProvisoEntry(reader.provisos.remove()), nowNs);
-    }
+    publishProvisos(nowNs);
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
@@ -159,6 +156,14 @@ public final class Seeder implements Role, Observer<World> {
       }
     }
     return Math.min(nextReportNs - nowNs, survey.work(nowNs));
+  }
+
+  /** A build without entries needs none, but an exit cannot wait to learn whether it has any. */
+  private void publishProvisos(long nowNs) {
+    boolean isInDoubt = reader.isFinishing() && (sharing.awaitsPack() || sharing.crowd() == 0);
+    while ((isInDoubt || sharing.routineCount() > 0) && !reader.provisos.isEmpty()) {
+      publishFirst(Provisos.ROUTINE, new ProvisoEntry(reader.provisos.remove()), nowNs);
+    }
   }
 
   /** A chosen seeder mostly gets no evidence, and would keep its place for good. */
