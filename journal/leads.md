@@ -23,3 +23,5 @@ Model testers and authors left these. None has a script. The files in [reviews](
 
 - With a load of over 200 on 32 cores, `MemoryIT` ran past its 30 s and `mounted-tomcat-base-counts-its-pages` past its 20 tries, each in two runs of three.
 - While several full and partial runs shared a machine, three JVMs ended within minutes for no known cause, two of them by SIGKILL.
+- At a load of about 160, a control of `rolled-back-build-is-seeded-from-old-counts` once inherited no profile. Five more runs passed. Its service ends by the clock, which may be the cause.
+- Under a load of 340, six runs of five cases on members could not start their nodes or commands in time.
