@@ -1,4 +1,4 @@
-# A new link to a folder of settings left an instance cold
+# A new link to a folder of settings leaves an instance cold (open)
 
 **Found by** a model tester, on the fix for swapped links to libraries.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Any new link on the way to a manifest's entry counted as changed code, before it was known whether the entry held any.
 
-**Fix.** A link to a folder without classes counts only if a loaded class came by that path.
+**What failed.** Counting a link to a folder without classes only if a loaded class came by that path. The old folder may have had classes, so [two builds became one](swapped-link-hides-a-folder-of-classes.md). Asking the JDK's loader where the link had led is untried.
 
-**Cost.** Such a start lists the loaded classes once.
-
-**Test.** `faults/fingerprint/swapped-link-to-settings-leaves-an-instance-cold`, which failed without the fix, and `DeletionsTest`.
+**Test.** `faults/fingerprint/swapped-link-to-settings-leaves-an-instance-cold`, which is expected to fail.

@@ -27,7 +27,6 @@ final class Code implements Roots {
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
   private final Set<Inode> jarsInTrees = new HashSet<>();
-  private final Set<Inode> foldersWithoutCode = new HashSet<>();
   private String kind = "";
   private boolean followsTree;
   private int keptJars;
@@ -90,11 +89,7 @@ final class Code implements Roots {
       return null;
     }
     if (inode.isFolder()) {
-      Hash classes = Tree.digest(entry, inode, new Classes(), launch.declared);
-      add(classes);
-      if (classes == null) {
-        foldersWithoutCode.add(inode);
-      }
+      add(Tree.digest(entry, inode, new Classes(), launch.declared));
     } else if (inode.isFile()) {
       Archive jar = readJar(entry, inode, !followsTree && keptJars-- > 0, onClassPath);
       if (jar != null) {
@@ -115,17 +110,11 @@ final class Code implements Roots {
   }
 
   private void addNamed(File named) throws IOException {
-    File step = launch.start.newStepTo(named);
+    noteNewStepTo(named);
     if (Inode.of(named) == null) {
       deletions.noteAbsent(named);
     }
     addAsNamed(named, /* onClassPath= */ true);
-    Inode end = step == null ? null : Inode.of(named);
-    if (end != null && foldersWithoutCode.contains(end)) {
-      deletions.noteSwapped(end);
-    } else if (step != null) {
-      changed = step;
-    }
   }
 
   @Override

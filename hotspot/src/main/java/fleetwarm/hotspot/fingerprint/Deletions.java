@@ -36,11 +36,6 @@ final class Deletions {
     }
   }
 
-  /** For a folder without code, to which a path has led only since the start. */
-  void noteSwapped(Inode folder) {
-    ofClasses.add(folder);
-  }
-
   /** For an entry that a manifest names in vain. */
   void noteAbsent(File entry) {
     noteFolder(nearestAbove(entry), /* countsArchives= */ true);

@@ -22,8 +22,11 @@ final class Porter {
   private static final int FSTAT = 5;
   private static final int PREAD = 17;
   private static final int PRCTL = 157;
+  private static final int UNSHARE = 272;
   private static final int CLOSE_RANGE = 436;
   private static final int SET_NAME = 15;
+  private static final int THE_TABLE = 0x400;
+  private static final int SPARE_SLOTS = 8_192;
   private static final int IN_AN_OWN_TABLE = 2;
   private static final long LAST_DESCRIPTOR = 0xFFFFFFFFL;
   private static final int BLOCK = 0;
@@ -58,10 +61,12 @@ final class Porter {
     Native.call(prepare, desk + ASKED, 0, 0);
     Native.call(prepare, desk + ANSWERED, 0, 0);
     long create = Native.function("pthread_create");
-    works = (int) Native.call(create, desk + THREAD, 0, life(), 0, 0, 0) == 0 && answer() == 0;
+    works =
+        (int) Native.call(create, desk + THREAD, 0, life(countSlots()), 0, 0, 0) == 0
+            && answer() == 0;
   }
 
-  /** Null if the kernel refuses the thread or its table, as it does before Linux 5.9. */
+  /** Null if the kernel refuses the thread or its table, as in a container before Linux 5.9. */
   static synchronized @Nullable Porter get() {
     if (only == null) {
       only = new Porter();
@@ -99,7 +104,7 @@ final class Porter {
   }
 
   /** Its first answer tells whether it has its table. */
-  private long life() {
+  private long life(long slots) {
     Procedure p = new Procedure();
     long kernel = Native.function("syscall");
     Word shared = Word.of(desk);
@@ -109,13 +114,7 @@ final class Porter {
     p.call(Native.function("sigfillset"), signals);
     p.call(Native.function("pthread_sigmask"), Word.of(BLOCK), signals, Word.ZERO);
     p.call(kernel, Word.of(PRCTL), Word.of(SET_NAME), Word.of(Raw.allocate("fleetwarm-files")));
-    Word table =
-        p.call(
-            kernel,
-            Word.of(CLOSE_RANGE),
-            Word.ZERO,
-            Word.of(LAST_DESCRIPTOR),
-            Word.of(IN_AN_OWN_TABLE));
+    Word table = takeOwnTable(p, kernel, slots);
     p.store(shared, RESULT, table);
     p.call(post, Word.of(desk + ANSWERED));
     p.jumpUnlessZero(table, refused);
@@ -139,5 +138,43 @@ final class Porter {
     p.mark(refused);
     p.give(Word.ZERO);
     return p.finish();
+  }
+
+  /**
+   * Gives 0 if the thread has an empty table of its own. An older systemd kills for {@code
+   * close_range}, and allows {@code unshare}. A container's filter only refuses that.
+   */
+  private static Word takeOwnTable(Procedure p, long kernel, long slots) {
+    Label refused = p.label();
+    Label done = p.label();
+    Word result = p.variable(p.call(kernel, Word.of(UNSHARE), Word.of(THE_TABLE)));
+    p.jumpUnlessZero(result, refused);
+    Word copy = p.variable(Word.ZERO);
+    Label next = p.here();
+    p.call(kernel, Word.of(CLOSE), copy);
+    p.set(copy, p.add(copy, 1));
+    p.jumpIf(copy, Test.BELOW, Word.of(slots), next);
+    p.jump(done);
+    p.mark(refused);
+    p.set(
+        result,
+        p.call(
+            kernel,
+            Word.of(CLOSE_RANGE),
+            Word.ZERO,
+            Word.of(LAST_DESCRIPTOR),
+            Word.of(IN_AN_OWN_TABLE)));
+    p.mark(done);
+    return result;
+  }
+
+  /** More than the service's highest descriptor, even if it opens many meanwhile. */
+  private static long countSlots() {
+    long highest = 0;
+    String[] open = new File("/proc/self/fd").list();
+    for (String descriptor : open == null ? new String[0] : open) {
+      highest = Math.max(highest, Integer.parseInt(descriptor));
+    }
+    return highest + SPARE_SLOTS;
   }
 }
