@@ -72,16 +72,12 @@ class DeletionsTest extends Builds {
   }
 
   @Test
-  void newLinkToAFolderWithoutCode_changesTheBuild_onlyIfAClassCameThatWay() throws Exception {
+  void newLinkToAFolderWithoutCode_changesTheBuild_asTheOldOneMayHaveHadSome() throws Exception {
     jar("app.jar", "META-INF/MANIFEST.MF", "Class-Path: conf/\n", "Main.class", "one");
     write("next/shop.properties", "fee=2");
     startNow();
     Files.createSymbolicLink(folder.resolve("conf"), folder.resolve("next"));
-    assertThat(launched("-Djava.class.path=DIR/app.jar").changedFile()).isNull();
-
-    loader.define("shop.Fee", "conf");
-
-    assertThat(launched("-Djava.class.path=DIR/app.jar").changedFile()).hasName("Fee.class");
+    assertThat(launched("-Djava.class.path=DIR/app.jar").changedFile()).hasName("conf");
   }
 
   private static byte[] emptyClass(String name) {
