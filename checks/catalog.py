@@ -21,6 +21,7 @@ def cases(launcher: Path) -> list[Job]:
             environment=environment,
             is_enforced=case.name not in timed,
             is_open=(case / "OPEN.md").exists(),
+            is_alone=case.parent.name == "deadlines",
         )
         for case in (script.parent for script in sorted(faults.glob("*/*/run.sh")))
         if case.parent.name != "lib"

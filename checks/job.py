@@ -30,6 +30,8 @@ class Job:
     is_enforced: bool = True
     # An open case may go wrong, but must be able to run.
     is_open: bool = False
+    # It judges by the clock, and so runs last, with no other job beside it.
+    is_alone: bool = False
     process: subprocess.Popen[bytes] | None = None
 
     def run(self, log: Path, first_port: int) -> Outcome:

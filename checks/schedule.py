@@ -29,12 +29,13 @@ def run(jobs: list[Job], costs: dict[str, Cost], room: Room, logs: Path) -> Gene
     def cost(job: Job) -> Cost:
         return costs.get(job.name, costs.get(job.name.partition("@")[0], UNMEASURED))
 
-    waiting = sorted(jobs, key=lambda job: cost(job).wall_s)
+    waiting = sorted(jobs, key=lambda job: (not job.is_alone, cost(job).wall_s))
     ports = [room.first_port + PORTS_PER_JOB * slot for slot in range(room.slots)]
     running: dict[Future[Outcome], tuple[Job, int]] = {}
 
     def fits(job: Job) -> bool:
-        return not running or cost(job).cores + sum(cost(other).cores for other, _ in running.values()) <= room.cores
+        cores = cost(job).cores + sum(cost(other).cores for other, _ in running.values())
+        return not running or (not job.is_alone and cores <= room.cores)
 
     with ThreadPoolExecutor(room.slots) as pool:
         try:

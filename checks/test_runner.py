@@ -42,6 +42,11 @@ class RunnerTest(unittest.TestCase):
         self.outcomes(*jobs, costs={"short": Cost(5, 10), "long": Cost(50, 200)}, cores=3)
         self.assertEqual((self.logs / "order").read_text().split(), ["long", "ends", "short", "ends"])
 
+    def test_run_keeps_jobs_that_are_alone_for_last_and_apart(self):
+        jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo . >>order", is_alone=name != "a") for name in "abc"]
+        self.outcomes(*jobs, costs={"a": Cost(1, 0), "b": Cost(9, 0), "c": Cost(5, 0)})
+        self.assertEqual((self.logs / "order").read_text().split(), list("a.b.c."))
+
     def test_run_gives_jobs_at_once_their_own_ports(self):
         script = "touch $FIRST_PORT; until [ -e 1000 ] && [ -e 1400 ]; do sleep 0.1; done"
         jobs = [self.job(name, script, limit_s=60) for name in "ab"]
