@@ -1,19 +1,13 @@
-# generated-class-of-a-deleted-copy-stops-a-seeder (open)
+# A generated class of a deleted copy stopped a seeder
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A seeder fails await if a generated class has the CodeSource of a true copy of a root's jar, and that copy was deleted at once.
+**Showed as.** `await` failed if a proxy had the `CodeSource` of a true copy of a root's jar, and the copy was deleted at once. [An earlier fix](deleted-namesake-passes-await.md) brought this.
 
-Class: P (another broken promise)
+**Cause.** Each class with a deleted jar's location had to be in a root's archive of that name. A generated class is in none.
 
-Takes: an unusual setting or program
+**Fix.** The JDK keeps the index of an open jar. A class that the index lacks did not come from that jar, and counts as generated. To pass each name that the root's archive lacks would have let in a jar with more classes. Once the loader has closed the jar nothing tells, and the seeder still gives up. The case failed before the fix.
 
-Promise: J45, copied archives of a root are recognized; docs/builds.md, a class with a root's `CodeSource` is taken for a generated one
+**Cost.** A search of the index, only for a class that would have stopped the seeder.
 
-Shows: `await` fails with "it has loaded a class from outside its build". Without the proxy, or with 748aea34, the build is seeded.
-
-Cause: `Strays.mayHaveBeenCovered` asks `Namesakes` for the sum of each class with the deleted jar's URL, and a generated class is in no archive.
-
-**Fix.** None yet.
-
-**Test.** `faults/fingerprint/generated-class-of-a-deleted-copy-stops-a-seeder`, which is expected to fail.
+**Test.** `faults/fingerprint/generated-class-of-a-deleted-copy-stops-a-seeder`.

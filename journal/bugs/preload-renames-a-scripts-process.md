@@ -1,11 +1,13 @@
-# `LD_PRELOAD` renames a script's process (open)
+# `LD_PRELOAD` renamed a script's process
 
-**Found by** a model tester, as a lead at 5a990681. Another model then showed it.
+**Found by** a model tester.
 
-**Shows as.** The process of a Java script with a `#!` line is called `java`, and not by the script's name.
+**Showed as.** The process of a Java script with a `#!` line was called `java`, so `pgrep` did not find it by the script's name.
 
-**Cause.** `execve` names a process after the file that it runs, and the launcher runs `java` itself.
+**Cause.** `execve` names a process after the file that it runs, and the launcher ran `java` itself.
 
-**Left to try.** No fix was attempted. The launcher could pass the name on, for the agent to set before `main`.
+**Fix.** The library tells the launcher which file was started. A plain start runs the script again. Otherwise the agent sets the process's name before `main`. Only the thread that runs `main` is still called `java`. The case failed before the fix.
 
-**Test.** `faults/launcher/preload-renames-a-scripts-process`, an expected failure.
+**Cost.** Nothing for a start that is no script.
+
+**Test.** `faults/launcher/preload-renames-a-scripts-process`.

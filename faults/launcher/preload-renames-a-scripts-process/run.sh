@@ -7,5 +7,9 @@ printf '#!./java --source 25\nvoid main() throws Exception { IO.print(Files.read
 chmod +x sales
 ./sales >expected 2>log || broken "$(cat log)"
 LD_PRELOAD=$installed/lib/libfleetwarm.so ./sales >got 2>log || broken "$(cat log)"
+! grep -q "as plain java" log || broken "$(cat log)"
 compare "the process's name"
+FLEETWARM_OPTIONS=--wrong LD_PRELOAD=$installed/lib/libfleetwarm.so ./sales >got 2>log
+grep -q "as plain java" log || broken "$(cat log)"
+compare "its name, where it runs as plain java"
 finish

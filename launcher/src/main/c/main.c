@@ -54,11 +54,17 @@ _Noreturn static void run_java(const char *home, const char *const *words) {
   start_service(home, java, command, &own);
 }
 
-// The command line is one of java's, and stays as it is down to its first word.
-_Noreturn static void stand_in(const char *home, const char *java, const char *const *words) {
+// The command line is one of java's, and stays as it is down to its first word. "started" is the
+// file that the system has run, if that has led to java itself.
+_Noreturn static void stand_in(const char *home, const char *java, const char *const *words,
+                               const char *started) {
   List command = {0};
   add_all(&command, words);
   OwnOptions own = take_own_options(home, (List){0});
+  // A "#!" line puts at most one word before the script.
+  for (size_t i = 1; started && i <= 2 && i < command.count && !own.script; i++) {
+    if (equal(words[i], started) && !is_same_file(started, java)) own.script = words + i;
+  }
   start_service(home, java, command, &own);
 }
 
@@ -93,16 +99,17 @@ int main(int count, char **given) {
     count -= 3;
   }
   drop_preload();
-  if (is_stand_in) stand_in(folder_of(home), find_java(path), words - 1);
+  if (is_stand_in) stand_in(folder_of(home), find_java(path), words - 1, NULL);
   if (count > 2 && equal(words[0], "--become")) become(words[1], words + 1);
-  if (count > 2 && equal(words[0], "--stand-in")) stand_in(home, find_java(words[1]), words + 1);
+  if (count > 2 && equal(words[0], "--stand-in"))
+    stand_in(home, find_java(words[1]), words + 1, NULL);
 
   if (count > 2 && equal(words[0], COUNT_PLAIN)) {
     tell_a_node(words[1], variable(HELPERS_WORDS));
     return 0;
   }
   if (count == 3 && equal(words[0], "--for-prepare")) serve_prepare(words[1]);
-  if (count > 3 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 2);
+  if (count > 4 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 3, words[2]);
   if (count > 1 && MATCHES(words[0], "java", "doctor")) run_java(home, words);
   List options = {0}, arguments = {0};
   if (count > 2 && equal(words[0], "prepare")) divide(words + 1, &options, &arguments);

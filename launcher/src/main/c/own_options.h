@@ -15,6 +15,8 @@ typedef struct {
 
   // For "fleetwarm doctor", which runs no service and leaves nothing behind.
   bool examines;
+  // The script whose interpreter this java is, with its arguments; or NULL.
+  const char *const *script;
 } OwnOptions;
 
 // Reads those in FLEETWARM_OPTIONS, and then these. That variable is for one JVM and not for those

@@ -73,6 +73,7 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));
   if (own->must_be_right) ADD(command, "-Dfleetwarm.strict=");
   if (is_keyless) ADD(command, "-Dfleetwarm.counted=");
+  if (own->script) ADD(command, format("-Dfleetwarm.script=%s", *own->script));
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
   if (*own->aot) add_aot_cache(command, jdk, jvm, own);
@@ -153,5 +154,6 @@ void start_service(const char *home, const char *java, List command, const OwnOp
     count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
     if (own->seeds) tell_await(home, java, &jvm, own, obstacle.why);
   }
+  if (own->script) become(*own->script, own->script);
   become(java, command.items);
 }

@@ -42,7 +42,7 @@ extern int JLI_Launch(void) __attribute__((weak));
 #pragma weak strrchr
 #pragma weak strstr
 
-enum { OWN_WORDS = 3, TIMERS = 3 };
+enum { OWN_WORDS = 4, TIMERS = 3 };
 
 // musl gives a constructor no arguments. Returns NULL if it cannot read them all.
 static char *read_command_line(size_t *length) {
@@ -88,6 +88,7 @@ static void hand_over(char *launcher, char *java) {
     words[0] = launcher;
     words[1] = PRELOADED;
     words[2] = java;
+    words[3] = getauxval(AT_EXECFN) ? (char *)getauxval(AT_EXECFN) : java;
     for (size_t at = 0; at < length; at += strlen(line + at) + 1) words[count++] = line + at;
     become(launcher, words);
   }

@@ -6,7 +6,8 @@
 #define PRELOAD_NAME "/libfleetwarm.so"
 #define PRELOAD_SEPARATORS ": "
 
-// The launcher's first argument. The path of java follows, and then its whole command line.
+// The launcher's first argument. Then come the path of java, that of the file which was started,
+// and java's whole command line.
 #define PRELOADED "--preloaded"
 
 // Where our library's path ends in a value of LD_PRELOAD, or NULL if it is not there.

@@ -1,11 +1,14 @@
 package fleetwarm.hotspot.fingerprint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.codec.zip.Zip;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipException;
@@ -20,7 +23,7 @@ final class OpenJars {
 
   /** Tells whether the JVM has this file open, and it still holds what it did then. */
   static boolean isUnchanged(File file, Inode inode) throws IOException {
-    List<byte[]> indexes = indexesOf(inode);
+    List<byte[]> indexes = indexesOf(file, inode);
     if (indexes.isEmpty()) {
       return false;
     }
@@ -37,14 +40,30 @@ final class OpenJars {
     }
   }
 
-  /** Of the jars that were opened under a path that now leads to this file. */
-  private static List<byte[]> indexesOf(Inode inode) {
+  /** Tells whether a deleted jar is still open, and has no file for this class. */
+  static boolean lacks(File gone, String className) {
+    byte[] entry = className.replace('.', '/').concat(".class").getBytes(UTF_8);
+    List<byte[]> indexes = indexesOf(gone, null);
+    for (byte[] index : indexes) {
+      for (int at = 0; at + entry.length <= index.length; at++) {
+        if (Arrays.equals(index, at, at + entry.length, entry, 0, entry.length)) {
+          return false;
+        }
+      }
+    }
+    return !indexes.isEmpty();
+  }
+
+  /**
+   * Of the jars that were opened under a path that now leads to this file, or under a gone one's.
+   */
+  private static List<byte[]> indexesOf(File file, @Nullable Inode inode) {
     List<byte[]> indexes = new ArrayList<>();
     for (Object source : sources()) {
       Object key = read(source, source.getClass(), "key");
       if (key != null
           && read(key, key.getClass(), "file") instanceof File opened
-          && inode.equals(Inode.of(opened))
+          && (inode == null ? opened.equals(file) : inode.equals(Inode.of(opened)))
           && read(source, source.getClass(), "cen") instanceof byte[] index) {
         indexes.add(index);
       }

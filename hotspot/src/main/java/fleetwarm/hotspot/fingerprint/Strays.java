@@ -50,7 +50,10 @@ public final class Strays {
       }
     }
     File folder = absolute.getParentFile();
-    return adviceFor(file, folder != null && Archive.isCode(file.getName()) ? folder : file, sum);
+    File root = folder != null && Archive.isCode(file.getName()) ? folder : file;
+    String advice = adviceFor(file, root, sum);
+    boolean isGenerated = advice != null && !file.exists() && OpenJars.lacks(file, className);
+    return isGenerated ? adviceFor(file, root, ClassSum.UNKNOWN) : advice;
   }
 
   /** For the location of a stray. Null if it was made at run time. */

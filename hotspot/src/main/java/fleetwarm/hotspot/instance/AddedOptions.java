@@ -1,9 +1,12 @@
 package fleetwarm.hotspot.instance;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import java.io.FileOutputStream;
+import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,8 @@ final class AddedOptions {
   private static final String PROPERTY = "fleetwarm.added";
   private static final String FIRST = "-D" + PROPERTY + "=";
   private static final String LAST = "-agentlib:instrument=";
+
+  private static final String SCRIPT = "fleetwarm.script";
 
   /** Part of the last one, where that is for a {@link BareStart}. */
   private static final String BARE = "/hotspot/start.so=";
@@ -51,6 +56,9 @@ final class AddedOptions {
       }
     }
     try {
+      if (System.clearProperty(SCRIPT) != null) {
+        takeScriptsName();
+      }
       joinOnCommandLine(instrumentation == null ? BARE : "\0".concat(LAST));
       takeOutOfRecord(end - first, options.size() - end);
       if (instrumentation != null && haveOtherAgent(options)) {
@@ -58,6 +66,22 @@ final class AddedOptions {
       }
     } catch (RuntimeException | LinkageError e) {
       // Such a JVM takes no shared code either, and the instance says so.
+    }
+  }
+
+  /**
+   * The system had named the process after a script before the launcher ran java. Only the command
+   * line has that name's bytes in every locale.
+   */
+  private static void takeScriptsName() {
+    String line = Ancestry.read("self", "cmdline");
+    String option = "\0-D" + SCRIPT + "=";
+    int start = line.indexOf(option) + option.length();
+    String path = line.substring(start, line.indexOf('\0', start));
+    try (FileOutputStream name = new FileOutputStream("/proc/self/comm")) {
+      name.write(path.substring(path.lastIndexOf('/') + 1).getBytes(UTF_8));
+    } catch (IOException refused) {
+      // The service still runs, under java's name.
     }
   }
 
