@@ -1,0 +1,7 @@
+# Start in an outage after a purge saves nothing
+
+**Guards against.** Code that a client queues after a purge, but before any node has answered it, is taken for purged code.
+
+No tester found this. A model wrote the case to keep a change from bringing it. [The change has its own page](unanswered-client-publishes-after-a-purge.md).
+
+**Test.** `faults/client/start-in-an-outage-after-a-purge-saves-nothing`.
