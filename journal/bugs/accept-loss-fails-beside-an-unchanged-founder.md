@@ -8,4 +8,6 @@
 
 **Fix.** With `--accept-loss`, one founder's word will do once every other node in `--peers` has said that it has no cluster. The founders then recover, and `members add` brings the others back. Without the wait for all, a slow survivor with later entries would be left out.
 
+**Cost.** Such a recovery waits for every node in `--peers`.
+
 **Test.** `faults/cluster/accept-loss-fails-beside-an-unchanged-founder`.

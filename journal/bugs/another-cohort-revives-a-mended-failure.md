@@ -8,4 +8,6 @@
 
 **Fix.** That order speaks only for the build's latest run, and only without `--run`.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeding/another-cohort-revives-a-mended-failure`

@@ -8,4 +8,6 @@
 
 **Fix.** The launcher names no program then, and `--program` does not rule such a JVM out.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeding/await-misses-a-seeder-with-piped-arguments`

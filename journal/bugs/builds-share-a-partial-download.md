@@ -8,4 +8,6 @@
 
 **Fix.** `.mvn/maven.config` switches resuming off, so each download has a file of its own.
 
+**Cost.** A build's broken download starts over.
+
 **Test.** None in the checks, as it takes an empty repository and a network.

@@ -8,4 +8,6 @@
 
 **Fix.** Its `save` says that there is no cache.
 
+**Cost.** A script that saved with no cache now fails.
+
 **Test.** `faults/small/cache-free-seeder-exits-with-zero`.

@@ -8,4 +8,6 @@
 
 **Fix.** A read that gets nothing looks too.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** That test, which meets the race only now and then.

@@ -8,4 +8,6 @@
 
 **Fix.** It first hears from a majority, as for a poll. Otherwise it refuses, and the seeder asks another node.
 
+**Cost.** A seeder inherits no profiles while no majority answers.
+
 **Test.** `faults/cluster/cut-off-node-gives-revoked-profiles`.

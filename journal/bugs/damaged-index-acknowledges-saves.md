@@ -8,4 +8,6 @@
 
 **Fix.** It reads tables with options that have no cache.
 
+**Cost.** The check reads each index from the disk. That was not timed.
+
 **Test.** `faults/disk/damaged-index-acknowledges-saves`.

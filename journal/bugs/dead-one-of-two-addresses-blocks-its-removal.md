@@ -8,4 +8,6 @@
 
 **Fix.** Naming a dead member of the cluster shows that this cluster is meant. `unpin` and `retire` have no such sign, and still refuse.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/dead-one-of-two-addresses-blocks-its-removal`.

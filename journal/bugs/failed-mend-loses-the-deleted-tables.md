@@ -8,4 +8,6 @@
 
 **Fix.** `Flusher` begins a failed flush again, and the mend polls it. While tables are missing, each new try counts as progress for the watchdog.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/disk/failed-mend-loses-the-deleted-tables`.

@@ -8,4 +8,6 @@
 
 **Fix.** `Segment` writes uncompressed blocks itself.
 
+**Cost.** Those blocks are larger.
+
 **Test.** `SegmentTest` checks the blocks. The case checks the loaded classes, but only some of its runs fetch variants.

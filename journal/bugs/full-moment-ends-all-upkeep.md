@@ -8,4 +8,6 @@
 
 **Fix.** Four times a second, `Flusher` looks for a failed flush and begins it again if there is room. It does not do so on a node that lacks tables, since each try takes a write buffer, and the third would hold up all commits.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/disk/full-moment-ends-all-upkeep`.

@@ -8,4 +8,6 @@
 
 **Fix.** A table counts while it is in use, and others go in its place. That alone was not enough, so a slice now also ends once it has added 4 MiB.
 
+**Cost.** Tables that went must be read again. That was not timed.
+
 **Test.** `faults/cluster/many-claims-exhaust-a-small-node`.

@@ -8,4 +8,6 @@
 
 **Fix.** The last failure brings them in.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/members-misses-a-names-ipv6-nodes`.

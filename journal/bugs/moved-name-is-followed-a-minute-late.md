@@ -8,4 +8,6 @@
 
 **Fix.** Such a cluster counts at once if it has every given address, and no old member answers.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/moved-name-is-followed-a-minute-late`.

@@ -8,4 +8,6 @@
 
 **Fix.** A node counts the entries that it has taken past the limits, and allows a build 2,048, whatever their numbers. The count starts again once there is room for a note, or the node restarts.
 
+**Cost.** A full node takes up to 2,048 more entries for a build.
+
 **Test.** `faults/cluster/often-pinned-build-cannot-be-revoked-when-full`.

@@ -8,4 +8,6 @@
 
 **Fix.** As in 5a990681, it needs half as many members as there are addresses. A majority of its members among them will also do.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/one-address-of-seven-passes-for-the-cache`.

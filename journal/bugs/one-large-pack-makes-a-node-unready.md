@@ -10,4 +10,6 @@
 
 **What failed.** At first that room was counted from zero. On many cores the large pack was whole before the disk filled, and so had taken it. That is also why the case's control had often failed.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/disk/one-large-pack-makes-a-node-unready`.

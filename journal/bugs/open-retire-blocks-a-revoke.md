@@ -8,4 +8,6 @@
 
 **Fix.** A voter takes a revocation, and copies it into the next epoch if the retire goes through. A `pin` still fails, because the missing member may have dropped the build already.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/cluster/open-retire-blocks-a-revoke`, and `VotesTest`. The case no longer expects the status 0, since a dead member cannot count its instances.

@@ -8,4 +8,6 @@
 
 **Fix.** `Losses` only suspects a loss until the place is given away, and takes it back when that seeder speaks again.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeding/paused-nodes-count-live-seeders-as-lost`, `ElectionTest`

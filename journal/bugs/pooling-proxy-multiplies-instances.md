@@ -8,4 +8,6 @@
 
 **Fix.** They count the id with which each client begins its nonces.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/pooling-proxy-multiplies-instances`.

@@ -8,4 +8,6 @@
 
 **Fix.** While some member is out of reach, an address is called as often as it was given.
 
+**Cost.** More connections while a member is out of reach.
+
 **Test.** `faults/client/repeated-balancer-saves-nothing`.

@@ -8,4 +8,6 @@
 
 **Fix.** [The nodes store the round](../choosing-seeders.md#what-outlasts-a-node), with that count.
 
+**Cost.** The round takes room in the store.
+
 **Test.** `faults/seeding/restarted-nodes-seed-a-finished-build-again`

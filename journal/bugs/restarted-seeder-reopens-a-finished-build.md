@@ -8,4 +8,6 @@
 
 **Fix.** They keep the latest final note too.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeding/restarted-seeder-reopens-a-finished-build`

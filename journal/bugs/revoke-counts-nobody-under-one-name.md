@@ -8,4 +8,6 @@
 
 **Fix.** The roll finds them as the census does.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/revoke-counts-nobody-under-one-name`.

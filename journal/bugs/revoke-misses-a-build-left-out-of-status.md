@@ -8,4 +8,6 @@
 
 **Fix.** A client [reads such a status in pages](../pages-of-a-status.md), and a node counts as having answered only with its whole list.
 
+**Cost.** A large status takes several requests to each node.
+
 **Test.** `faults/cluster/revoke-misses-a-build-left-out-of-status`.

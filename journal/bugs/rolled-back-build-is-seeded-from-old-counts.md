@@ -8,4 +8,6 @@
 
 **Fix.** `Forebears` prefers those of the seeder's own build.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeder/rolled-back-build-is-seeded-from-old-counts`

@@ -8,4 +8,6 @@
 
 **Fix.** Known hosts keep their order. One that a lookup leaves out stays until it fails or leads to another cluster.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/rotating-name-reconnects-for-ever`.

@@ -8,4 +8,6 @@
 
 **Fix.** The client renews the confirmation for twice the time between the last two calls.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/seldom-polled-save-never-passes`.

@@ -8,4 +8,6 @@
 
 **Fix.** The second poll looks back to the start again, and further by twice the time that the first took.
 
+**Cost.** Some entries are sent twice.
+
 **Test.** `SideFeedTest` holds the first poll up. That this caused the failures of `LateFollowersTest` is inferred from a run in which every side poll came back empty.

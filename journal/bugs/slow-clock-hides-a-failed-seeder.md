@@ -8,4 +8,6 @@
 
 **Fix.** `await` also looks at [the nodes' order](../order-of-builds.md) of namings, and passes only if the last seeder by each order is seeded. That order alone would not do, as an older seeder may reach the cache late. A JVM that cannot seed at all names no build, so only `--run` protects against its slow clock.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeding/slow-clock-hides-a-failed-seeder`

@@ -8,4 +8,6 @@
 
 **Fix.** It frees the whole surplus at once, and a follower waits for a file instead of being refused.
 
+**Cost.** A follower may wait for a file.
+
 **Test.** `faults/cluster/small-builds-take-all-pack-files`.

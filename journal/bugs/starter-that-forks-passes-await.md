@@ -8,4 +8,6 @@
 
 **Fix.** A seeder with no hot code of its own and a running child JVM fails, and says why. That check alone did not mend the case, as a hot method of our own agent counted as the service's. It no longer does, for `--batch` either. A starter whose own code gets hot is not noticed, nor is one that was chosen by `--auto-seed`.
 
+**Cost.** Such a seeder now fails.
+
 **Test.** `faults/seeding/starter-that-forks-passes-await`

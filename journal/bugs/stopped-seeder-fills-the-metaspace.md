@@ -10,4 +10,6 @@
 
 **Limit.** With `--seed`, the profiles that the JVM makes by its own rules stay wider, and only the 8 MB of added room cover that.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/seeder/stopped-seeder-fills-the-metaspace`.

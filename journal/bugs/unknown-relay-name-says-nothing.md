@@ -8,4 +8,6 @@
 
 **Fix.** It leaves the words for the follower, which prints them once until the name resolves again.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/unknown-relay-name-says-nothing`.

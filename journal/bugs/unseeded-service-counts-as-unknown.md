@@ -8,4 +8,6 @@
 
 **Fix.** `Attendance` keeps the service of each follower's key.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/keys/unseeded-service-counts-as-unknown`

@@ -8,4 +8,6 @@
 
 **Fix.** It remembers them until it has published code of its own. They cannot come back that way, since no node hands them out.
 
+**Cost.** None is known. It was not timed.
+
 **Test.** `faults/client/warm-seeder-passes-after-a-purge`.
