@@ -42,6 +42,8 @@ expiry:
   # The text for "fleetwarm expire --policy". While it is empty, nothing expires.
   policy: ""
   schedule: "@hourly"
+  # Otherwise a policy counts its time anew whenever a node is removed or loses its volume.
+  ignoreLostUses: false
 
 jobs:
   # For the Jobs that store keys, expire builds and change the members. Empty for those of the nodes.

@@ -25,12 +25,19 @@ def remove(node):
     r.env["FLEETWARM_CACHE"] = ",".join(r.addresses[:node])
 
 
+for i in range(5):
+    r.stop(i)
+    r.start(i)
+    r.ready() or broken("no restart")
+lists("control, all members have only restarted", True) or broken("the control failed")
 remove(4)
+right = lists("a running member is removed", False)
 time.sleep(6)
-lists("control, a running member is removed", True) or broken("the control failed")
+since = time.time()
+lists("control, unused since that removal", True) or broken("the control failed")
 r.stop(3, signal.SIGKILL)
 remove(3)
-right = lists("a killed member is removed", False)
+right &= lists("a killed member is removed", False)
 time.sleep(6)
 for i in range(3):
     r.stop(i)

@@ -25,7 +25,7 @@ spec:
           containers:
             - name: expire
               image: {{ quote $.Values.image }}
-              args: [expire, --policy, /etc/fleetwarm-expiry/policy]
+              args: [expire, --policy, /etc/fleetwarm-expiry/policy{{ if $.Values.expiry.ignoreLostUses }}, --ignore-lost-uses{{ end }}]
               env:
                 - {name: FLEETWARM_CACHE, value: {{ include "fleetwarm.cache" $ | quote }}}
                 - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm/fleet.key}

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ import org.slf4j.Logger;
 /** One running member of a cache cluster. */
 public final class Node implements AutoCloseable {
   private static final long PATIENCE_MS = 15_000;
-  private static final long HAND_OVER_MS = 2_000;
 
   private final Threads threads = new Threads();
   private final Logger log;
@@ -41,7 +39,6 @@ public final class Node implements AutoCloseable {
   private @Nullable Spool spool;
   private @Nullable Channel listener;
   private boolean isRegrowing;
-  private @Nullable ReplicaThread replicaThread;
   private volatile Standing standing = Standing.FORMING;
   private long complainAtMs = nowMs() + PATIENCE_MS;
 
@@ -85,7 +82,7 @@ public final class Node implements AutoCloseable {
             Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
     Replica replica = new Replica(settings.members(), store, host, settings.acceptLoss(), quotas);
     standing = replica.standing();
-    replicaThread = new ReplicaThread(threads.replica, replica, store);
+    ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
     spool =
         new Spool(
             settings.data(),
@@ -178,24 +175,12 @@ public final class Node implements AutoCloseable {
     return open != null && open.isStalled() ? standing.stalled() : standing;
   }
 
-  /** Gives the peers its uses, so that they will not miss its disk. */
-  private void handOver() throws InterruptedException {
-    if (replicaThread != null && !threads.failure.isDone()) {
-      CountDownLatch done = new CountDownLatch(1);
-      replicaThread.withReplica(replica -> replica.handOver(done::countDown));
-      if (!done.await(HAND_OVER_MS, TimeUnit.MILLISECONDS)) {
-        log.warn("stopping before every peer has heard which builds were used here");
-      }
-    }
-  }
-
   /** All that the node acknowledged is durable already, so there is nothing to flush. */
   @Override
   public void close() throws IOException {
     try {
       if (listener != null && listener.isOpen()) {
         listener.close().await(1, TimeUnit.SECONDS);
-        handOver();
       }
       if (threads.stop() && disk != null) {
         disk.close();

@@ -66,6 +66,11 @@ final class Headroom {
         && (compacts || ballast.roomBytes() >= neededToCompact(0) + 2 * bytes + RETIRING_BYTES);
   }
 
+  /** That of a table takes far less than the margin. */
+  boolean hasRoomForParity() throws RocksDBException {
+    return hasRoomFor(0);
+  }
+
   void lendForWriting(long bytes) throws RocksDBException, IOException {
     ballast.lend(neededToWrite(bytes));
     if (unflushedBytes() + bytes >= FLUSH_DUE_BYTES) {

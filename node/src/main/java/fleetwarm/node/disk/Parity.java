@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -132,5 +133,10 @@ final class Parity {
     Arrays.stream(checksums).forEach(out::putInt);
     Arrays.stream(columns).forEach(out::put);
     Files.write(path, out.putInt(checksum(out.array(), end)).array());
+    for (Path written : List.of(path, path.resolveSibling("."))) {
+      try (FileChannel channel = FileChannel.open(written, READ)) {
+        channel.force(true);
+      }
+    }
   }
 }

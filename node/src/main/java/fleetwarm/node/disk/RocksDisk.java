@@ -238,8 +238,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
     long startNs = System.nanoTime();
     waits.begin();
     try {
-      boolean hasRoom = headroom.hasInodes() && folder.freeBytes() >= Quotas.RESERVE_BYTES;
-      boolean hasWritten = mender.step(db, hasRoom);
+      boolean hasWritten = mender.step(db, headroom.hasRoomForParity());
       keepUp(hasWritten ? System.nanoTime() - startNs : TENDING_INTERVAL_NS, this::writeParity);
     } catch (NoSuchFileException storeIsGone) {
       // The next commit says so.

@@ -2,152 +2,116 @@ package fleetwarm.node.replica;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.node.replica.Shifts.Shift;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Roster.Seat;
 import java.time.InstantSource;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * Finds <em>gaps</em>: times up to which a use of any build may be lost. Peers cannot tell a member
- * that is down from one that is cut off with some instances. So there is a gap whenever a member's
- * disk is replaced or removed, unless its last {@linkplain Shift shift} is over.
+ * Keeps the last <em>gap</em>: the time up to which a use of any build may be lost. Nobody can tell
+ * whether a member that is away is down, or cut off with some instances. So there is a gap whenever
+ * a member is removed or its disk is replaced. Each member that sees this notes it on its own disk.
  */
 final class Gaps {
-  private static final String NOTE = "shifts";
-
-  /** A removed member that still runs has ended its shift by then. */
-  private static final long PARTING_MS = 5_000;
+  private static final String NOTE = "gap";
 
   private final Self self;
   private final Store store;
   private final Host host;
   private final InstantSource wallClock;
 
-  /** The seats that were removed in the midst of a shift, and when. */
-  private final Map<Seat, Long> parting = new HashMap<>();
+  /** By seat, the incarnation whose new disk it has noted last. */
+  private final Map<Integer, Long> noted = new HashMap<>();
 
-  private Members members;
-  private int lastSeat;
-  private Shifts shifts = Shifts.NONE;
-
-  /** The last gap, but no later than when this node heard of it. */
   private long gapEpochMs;
 
-  /** Whether this disk stands in for another, whose last shift it has yet to look at. */
-  private boolean isHeir;
+  /** The {@link #removalMark} of the last roster that it has looked at. */
+  private long removalMark;
 
   Gaps(Self self, Store store, Host host, InstantSource wallClock) {
     this.self = self;
     this.store = store;
     this.host = host;
     this.wallClock = wallClock;
-    members = self.members();
-    lastSeat = self.identity().isFormed() ? members.self() : Members.NO_SEAT;
     byte[] saved = store.shelf().note(NOTE);
     if (saved != null) {
       ByteReader in = new ByteReader(saved);
-      shifts = Shifts.read(in);
       gapEpochMs = in.unsigned();
-      isHeir = in.u8() != 0;
+      removalMark = in.unsigned();
     }
   }
 
-  Shifts shifts() {
-    return shifts;
-  }
-
-  /** It is now for as long as it is open whether there is a new one; 0 if there never was one. */
+  /** It is now for as long as this node recovers; 0 if there never was one. */
   long lastEpochMs() {
-    boolean isOpen =
-        isHeir || replacesADisk() || !parting.isEmpty() || !members.equals(self.members());
-    return isOpen ? wallClock.millis() : gapEpochMs;
+    advance();
+    return hasAnotherDisk() ? wallClock.millis() : gapEpochMs;
   }
 
-  void hear(Shifts told) {
-    change(shifts.and(told));
-  }
-
-  /** {@code hasAsked} says that the peers in touch have had their say. */
-  void tick(boolean hasAsked) {
-    followMembers();
+  /** Call it before anything that may confirm this node. */
+  void advance() {
+    if (self.standing() == Standing.FORMING) {
+      return;
+    }
+    Members members = self.members();
+    if (removalMark != removalMark(members.roster())) {
+      removalMark = removalMark(members.roster());
+      if (members.isGuest()) {
+        write();
+      } else {
+        note("a member has been removed");
+      }
+    }
+    if (members.seat() != null && hasAnotherDisk()) {
+      noteDisk(members.seat(), self.register().own());
+    }
     if (gapEpochMs > wallClock.millis()) { // The clock has been set back.
       gapEpochMs = wallClock.millis();
       write();
     }
-    if (members.isGuest() || self.standing() == Standing.FORMING) {
-      return;
-    }
-    lastSeat = members.self();
-    if (!isHeir && replacesADisk()) {
-      isHeir = true;
-      write();
-    } else if (isHeir && self.standing() == Standing.READY && hasAsked) {
-      isHeir = false;
-      if (!shifts.in(lastSeat).isOver()) {
-        noteGap("this member's last disk");
-      }
-      write();
-    }
-    if (!isHeir) {
-      change(shifts.with(lastSeat, new Shift(self.register().own(), /* isOver= */ false)));
+  }
+
+  /** A node recovers by calling its peers, whatever its release. */
+  void hear(Seat seat, Greeting caller) {
+    if (hasAnotherDisk(seat, caller.standing(), caller.incarnations().own())) {
+      noteDisk(seat, caller.incarnations().own());
     }
   }
 
-  /** Call once peers have all its uses, when it stops or has lost its seat. */
-  void endShift() {
-    long incarnation = shifts.in(lastSeat).incarnation();
-    boolean isOwn = incarnation != 0 && incarnation <= self.register().own();
-    if (isOwn && !isHeir && !replacesADisk()) {
-      change(shifts.with(lastSeat, new Shift(incarnation, /* isOver= */ true)));
-    }
+  /** Each removal raises it, and no addition changes it. It is 0 before the first removal. */
+  private static long removalMark(Roster roster) {
+    return roster.former().isEmpty()
+        ? 0
+        : (long) roster.generation() + Roster.MOST_MEMBERS - roster.size();
   }
 
-  /** A node is also in doubt when it comes to a seat or leaves one, though no disk is lost. */
-  private boolean replacesADisk() {
+  private boolean hasAnotherDisk() {
     Seat seat = self.members().seat();
-    return (self.standing() == Standing.RECOVERING || self.standing() == Standing.IN_DOUBT)
-        && seat != null
-        && !self.isMovingOn()
-        && self.register().own() != Incarnations.firstIn(seat);
+    return seat != null && hasAnotherDisk(seat, self.standing(), self.register().own());
   }
 
-  private void followMembers() {
-    if (!members.equals(self.members())) {
-      List<Seat> before = members.roster().seats();
-      members = self.members();
-      if (lastSeat != Members.NO_SEAT && !members.isGuest()) {
-        before.stream()
-            .filter(seat -> !members.roster().seats().contains(seat))
-            .forEach(seat -> parting.put(seat, host.nowMs()));
-      }
-    }
-    parting.keySet().removeIf(seat -> shifts.in(seat.index()).isOver());
-    if (parting.values().removeIf(sinceMs -> host.nowMs() - sinceMs >= PARTING_MS)) {
-      noteGap("a removed member");
+  /** The process that was invited to a seat is in doubt too, though it replaces no disk. */
+  private static boolean hasAnotherDisk(Seat seat, Standing standing, long incarnation) {
+    return (standing == Standing.RECOVERING || standing == Standing.IN_DOUBT)
+        && incarnation > Incarnations.firstIn(seat);
+  }
+
+  private void noteDisk(Seat seat, long incarnation) {
+    if (incarnation != noted.getOrDefault(seat.index(), 0L)) {
+      noted.put(seat.index(), incarnation);
+      note(seat.name() + " has another disk");
     }
   }
 
-  private void noteGap(String who) {
-    host.log().accept(who + " may have known of uses, so builds count as unused only from now on");
-    change(shifts.withGap(wallClock.millis()));
-  }
-
-  private void change(Shifts next) {
-    if (next.gapEpochMs() > shifts.gapEpochMs()) {
-      gapEpochMs = Math.min(next.gapEpochMs(), wallClock.millis());
-    }
-    if (!next.equals(shifts)) {
-      shifts = next;
-      write();
-    }
+  private void note(String cause) {
+    host.log().accept(cause + ", so builds count as unused only from now on");
+    gapEpochMs = wallClock.millis();
+    write();
   }
 
   private void write() {
-    ByteWriter out = new ByteWriter();
-    shifts.write(out);
-    store.writeNote(NOTE, out.unsigned(gapEpochMs).u8(isHeir ? 1 : 0).toByteArray());
+    store.writeNote(
+        NOTE, new ByteWriter().unsigned(gapEpochMs).unsigned(removalMark).toByteArray());
   }
 }

@@ -83,14 +83,6 @@ public record PeerMessage(Greeting greeting, Body body) {
     }
   }
 
-  /** Answered in kind. A release up to 5a990681 does not know it. */
-  public record TellShifts(Shifts shifts) implements Body {
-    @Override
-    public void write(ByteWriter out) {
-      shifts.write(out.u8(8));
-    }
-  }
-
   /**
    * Requests for the entries or chunks of several builds, or the replies to the first so many. An
    * earlier release does not know it, so it goes only to a peer that answers {@link Nothing} with
@@ -129,7 +121,6 @@ public record PeerMessage(Greeting greeting, Body body) {
       case 4 -> new GetChunks(BuildId.read(in), Lists.read(in, Hash::read));
       case 5 -> new Values(Lists.read(in, ByteReader::bytes));
       case 6 -> new TellUses(Lists.read(in, LastUse::read));
-      case 8 -> new TellShifts(Shifts.read(in));
       default -> throw new MalformedException("unknown kind of peer message " + kind);
     };
   }

@@ -38,6 +38,7 @@ public final class Replica {
   private final Origins origins;
   private final Rounds rounds;
   private final CatchUp catchUp;
+  private final LostRemovals lostRemovals;
   private final Barriers barriers;
   private final Pulse pulse;
   private final Intake intake;
@@ -47,6 +48,7 @@ public final class Replica {
   private Roster roster;
   private volatile Sender sender;
   private @Nullable Gossip gossip;
+  private @Nullable Gaps gaps;
 
   /**
    * @param acceptLoss whether to settle for what all members have left, though most have lost data
@@ -59,6 +61,7 @@ public final class Replica {
     origins = new Origins();
     rounds = new Rounds(self, store, origins, host, this::advance);
     catchUp = new CatchUp(self, rounds, host, acceptLoss);
+    lostRemovals = new LostRemovals(members, self, rounds.peers(), store, host, acceptLoss);
     barriers = new Barriers(self, rounds, host);
     pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
@@ -99,25 +102,18 @@ public final class Replica {
 
   /** From now on, tells the peers of these uses, and adds theirs. */
   public void share(Uses uses, InstantSource wallClock) {
-    gossip = new Gossip(uses, new Gaps(self, store, host, wallClock), self, rounds.peers(), host);
+    gossip = new Gossip(uses, self, rounds.peers(), host);
+    gaps = new Gaps(self, store, host, wallClock);
   }
 
   /** See {@link NodeStatus#lastGapEpochMs}. */
   public long lastGapEpochMs() {
-    return gossip == null ? 0 : gossip.lastGapEpochMs();
-  }
-
-  /** Call before a stop. Runs the action once the peers in touch have this node's uses. */
-  public void handOver(Runnable then) {
-    if (gossip == null) {
-      then.run();
-    } else {
-      gossip.handOver(then);
-    }
+    return gaps == null ? 0 : gaps.lastEpochMs();
   }
 
   public void tick() {
     pulse.tick(self.standing().serves());
+    lostRemovals.tick();
     advance();
     if (gossip != null) {
       gossip.tick();
@@ -127,6 +123,9 @@ public final class Replica {
 
   private void advance() {
     if (self.hasStarted()) {
+      if (gaps != null) {
+        gaps.advance();
+      }
       retirements.advance();
       catchUp.advance();
       sender = introduction();
@@ -173,6 +172,7 @@ public final class Replica {
     }
     Greeting caller = request.greeting();
     self.adopt(caller.cluster(), caller.roster());
+    lostRemovals.hear(caller);
     if (!self.isSameCluster(caller)) {
       return new PeerMessage(self.greeting(List.of()), new PeerMessage.Nothing());
     }
@@ -184,12 +184,15 @@ public final class Replica {
     if (peer != null && self.register().isUnheardOf(caller)) {
       host.network().lookUpAgain(peer.seat);
     }
-    PeerMessage.Body reply = gossip == null ? null : gossip.hear(request.body());
+    if (gaps != null && peer != null) {
+      gaps.hear(peer.seat, caller);
+    }
+    if (gossip != null && request.body() instanceof PeerMessage.TellUses told) {
+      gossip.hear(told);
+    }
     return new PeerMessage(
         self.greeting(peer == null ? List.of() : peer.sightings()),
-        reply != null
-            ? reply
-            : LogServer.answer(request.body(), store.shelf(), self.identity().runs()));
+        LogServer.answer(request.body(), store.shelf(), self.identity().runs()));
   }
 
   public void publish(Request.Publish publish, Consumer<Answer> reply) {

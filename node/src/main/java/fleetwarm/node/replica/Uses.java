@@ -12,7 +12,4 @@ public interface Uses {
 
   /** Keeps the use unless it knows of a later one. */
   void hear(LastUse use);
-
-  /** Writes down what has changed. */
-  void save();
 }

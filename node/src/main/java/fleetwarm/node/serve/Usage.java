@@ -133,8 +133,7 @@ final class Usage implements Uses {
   }
 
   /** Writes down what changed, and forgets the builds that are empty. */
-  @Override
-  public synchronized void save() {
+  synchronized void save() {
     uses.keySet()
         .removeIf(
             build -> shop.shelf().build(build.fingerprint()).bytes() == 0 || shop.isRetired(build));
