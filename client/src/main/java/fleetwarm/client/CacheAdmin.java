@@ -84,7 +84,10 @@ public final class CacheAdmin implements AutoCloseable {
     return placed;
   }
 
-  /** The entry of this name with its chunks, or no entry if it is not saved. */
+  /**
+   * The entry of this name with its chunks, or no entry if it is not saved. Both fetches throw at
+   * once if the build is revoked.
+   */
   public Answer.Found fetch(Hash fingerprint, Hash name) throws IOException, InterruptedException {
     return find(new Request.FetchName(place(fingerprint), name));
   }
@@ -354,7 +357,7 @@ public final class CacheAdmin implements AutoCloseable {
     }
   }
 
-  /** Tries nodes that refuse or fail again, until the time is up. */
+  /** Tries nodes that fail or are not ready again, until the time is up. */
   private Answer.Found find(Request.OfBuild request) throws IOException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     String problem = "";
@@ -364,6 +367,8 @@ public final class CacheAdmin implements AutoCloseable {
         Answer.Found found = fetcher.fetch(request, Answer.Found.class, deadlineNs);
         found.check(request.fingerprint());
         return found;
+      } catch (Race.Denied e) {
+        throw e;
       } catch (IOException | MalformedException e) {
         if (e instanceof MalformedException) {
           fetcher.moveOn();

@@ -23,9 +23,6 @@ final class Download {
     }
   }
 
-  /** A node that sends nothing for so long has failed, even if no other promises more. */
-  private static final int STALL_MS = 3_000;
-
   /** So many bytes renew the time of a download that may take as long as it makes headway. */
   private static final int HEADWAY_BYTES = 64 << 10;
 
@@ -80,6 +77,9 @@ final class Download {
     long spentNs = 0;
     long quietNs = 0;
     while (true) {
+      if (watch != null && watch.answerNs() > 0) {
+        pace.noteAnswer(watch.answerNs());
+      }
       int faster = pace.next(frames.frameLeft(), spentNs, frames.bodyLeft());
       if (faster != call.link.index) {
         throw new Outpaced(call.link, faster);
@@ -104,7 +104,7 @@ final class Download {
       }
       spentNs += waitedNs;
       quietNs = before == frames.bodyLeft() ? quietNs + waitedNs : 0;
-      if (quietNs >= STALL_MS * 1_000_000L || Clock.msUntil(deadlineNs) == 0) {
+      if (pace.isStalled(quietNs) || Clock.msUntil(deadlineNs) == 0) {
         throw Frames.timeout();
       }
     }

@@ -332,6 +332,9 @@ final class Follower implements Runnable {
       // Without a herd, a long wait was more likely an outage.
       pace.expectBusyNodes(answer.crowd() >= HERD ? answerNs : BUSY_ANSWER_NS / 2);
     }
+    if (answerNs >= BUSY_ANSWER_NS / 2 && answer.crowd() >= HERD) {
+      watch.startEarly();
+    }
     if (relay != null
         && call.link.query.equals(Relaying.QUERY)
         && call.frames().bodyLeft() == 0

@@ -16,6 +16,7 @@ final class Pace {
   /** A trial is two ticks of waiting. The first does not count: it has a burst, or a slow start. */
   private static final long TICK_NS = 100_000_000;
 
+  private static final long STALL_NS = 3_000_000_000L;
   private static final int TICK_ROUND_TRIPS = 4;
   private static final int MAX_DOUBLINGS = 3;
 
@@ -37,6 +38,8 @@ final class Pace {
 
   // Of the present download.
   private int node;
+  private long leastTickNs;
+  private long mostTickNs;
   private long tickNs;
   private long tickBytes;
   private long tickWaitedNs;
@@ -55,7 +58,9 @@ final class Pace {
   void begin(int from, long roundTripNs) {
     node = from;
     int doublings = Math.min(Math.max(0, moves - minority + 1), MAX_DOUBLINGS);
-    tickNs = Math.max(TICK_NS << doublings, TICK_ROUND_TRIPS * roundTripNs);
+    leastTickNs = Math.max(TICK_NS << doublings, TICK_ROUND_TRIPS * roundTripNs);
+    mostTickNs = leastTickNs;
+    tickNs = leastTickNs;
     tickBytes = 0;
     tickWaitedNs = 0;
     bytes = 0;
@@ -68,12 +73,28 @@ final class Pace {
    * for another answer, and adding to the queue for those.
    */
   void expectBusyNodes(long answerNs) {
-    tickNs = Math.max(tickNs, 2 * Math.max(TICK_NS, answerNs));
+    leastTickNs = Math.max(leastTickNs, 2 * TICK_NS);
+    mostTickNs = Math.max(leastTickNs, 2 * answerNs);
+    tickNs = mostTickNs;
+  }
+
+  /**
+   * Takes how long an answer needs now. If that is far less, the first has waited for an outage.
+   */
+  void noteAnswer(long answerNs) {
+    tickNs = 4 * answerNs < mostTickNs ? Math.max(leastTickNs, answerNs) : mostTickNs;
   }
 
   /** How long to wait for bytes before asking {@link #next} again. */
   long tickLeftNs() {
-    return tickNs - tickWaitedNs;
+    return tickWaitedNs < tickNs ? Math.min(tickNs - tickWaitedNs, TICK_NS) : TICK_NS;
+  }
+
+  /**
+   * Whether a node has failed that has sent nothing for so long, even if no other promises more.
+   */
+  boolean isStalled(long quietNs) {
+    return quietNs >= Math.max(STALL_NS, tickNs);
   }
 
   /** Takes what one wait has brought. */

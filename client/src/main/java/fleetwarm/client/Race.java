@@ -18,6 +18,15 @@ import org.jspecify.annotations.Nullable;
  * ends where a {@link Download} begins. It is used once, by one thread.
  */
 final class Race {
+  /** A node has said what every other would, so there is no use in asking again. */
+  static final class Denied extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Denied(Call call) {
+      super(call.problem());
+    }
+  }
+
   private static final int LONGEST_FAVOUR_MS = 1_000;
 
   /** With as much again at random, a fleet asks no more often than in any other outage. */
@@ -127,6 +136,8 @@ final class Race {
         askNext = latest.stalled();
       } else if (event.kind() == Call.Kind.ANSWERED && mayBe(wanted, event.call())) {
         return favoursTheFirst ? firstOr(event.call(), wanted) : event.call();
+      } else if (event.kind() == Call.Kind.ANSWERED && deniesAFetch(wanted, event.call())) {
+        throw new Denied(event.call());
       } else {
         askNext = event.call().equals(latest);
         if (event.kind() != Call.Kind.SILENT) {
@@ -172,6 +183,12 @@ final class Race {
   /** A refusal is never large. */
   private static boolean mayBe(Class<? extends Answer> wanted, Call call) {
     return !call.hasAnswer() || wanted.isInstance(call.answer());
+  }
+
+  private static boolean deniesAFetch(Class<? extends Answer> wanted, Call call) {
+    return call.answer() instanceof Answer.Refused refused
+        && refused.reason() == Answer.Reason.INVALID
+        && wanted == Answer.Found.class;
   }
 
   /** Every other call keeps its own deadline, and may only be waiting for a core. */

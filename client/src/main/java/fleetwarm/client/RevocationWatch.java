@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class RevocationWatch implements Runnable {
   private static final int INTERVAL_MS = 1_000;
+  private static final int EARLY_MS = 200;
   private static final int ANSWER_MS = 3_000;
 
   private final CacheClient.Config config;
   private final Network network;
   private final Desk desk;
-  private final long dueNs = Clock.after(INTERVAL_MS);
+  private long dueNs = Clock.after(INTERVAL_MS);
+  private volatile long answerNs;
   private volatile @Nullable Links links;
   private volatile boolean closed;
 
@@ -26,6 +28,16 @@ final class RevocationWatch implements Runnable {
     this.config = config;
     this.network = network;
     this.desk = desk;
+  }
+
+  /** For when {@link #answerNs} is needed. */
+  void startEarly() {
+    dueNs = Clock.after(EARLY_MS);
+  }
+
+  /** How long its last answer took, which shows how busy the nodes are, or else 0. */
+  long answerNs() {
+    return answerNs;
   }
 
   /** The follower calls this often while it reads. */
@@ -60,8 +72,10 @@ final class RevocationWatch implements Runnable {
                 Cursor.lookingBack(0, 0),
                 0,
                 desk.warmth.state());
+        long startNs = System.nanoTime();
         Answer.Segments head =
             fetcher.fetch(request, Answer.Segments.class, Clock.after(ANSWER_MS));
+        answerNs = System.nanoTime() - startNs;
         if (!closed) {
           desk.hear(head, fetcher.answered());
         }

@@ -32,4 +32,19 @@ class PaceTest {
     }
     assertThat(node).isEqualTo(nodes / 2);
   }
+
+  @ParameterizedTest
+  @CsvSource({"50, 400", "500, 1000", "1500, 8000"})
+  void next_firstAnswerTookTwoSeconds_staysOnlyWhileAnswersAreSlow(long answerMs, long staysMs) {
+    Pace pace = new Pace(3);
+    pace.begin(0, MS);
+    pace.expectBusyNodes(2_000L * MS);
+    pace.noteAnswer(answerMs * MS);
+    long spentNs = 0;
+    while (pace.next(ANSWER_BYTES, spentNs, ANSWER_BYTES) == 0) {
+      spentNs += pace.tickLeftNs();
+      pace.add(1, pace.tickLeftNs());
+    }
+    assertThat(spentNs).isEqualTo(staysMs * MS);
+  }
 }

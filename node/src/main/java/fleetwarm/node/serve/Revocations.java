@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Latches;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Keeps a revoked build's code from its followers, and tells them why. A revocation is a note, so
@@ -72,14 +73,17 @@ final class Revocations {
     return Onlooker.isMarked(follow.cohort()) ? reply : new Guarded(follow, reply);
   }
 
-  /** Refuses a fetch of a revoked build. */
-  Supplier<Answer> guard(Hash fingerprint, Supplier<Answer> fetch) {
-    return () -> {
+  /** Refuses a fetch of a revoked build. Only a complete view can rule out a lift. */
+  Function<View, Answer> guard(Hash fingerprint, Function<View, Answer> fetch) {
+    return view -> {
       BuildId build = shelf.build(fingerprint).id();
-      Answer found = fetch.get();
+      Answer found = fetch.apply(view);
       return switch (stateOf(build)) {
         case ALLOWED -> found;
-        case REVOKED -> new Answer.Refused(Answer.Reason.INVALID, "the build is revoked");
+        case REVOKED ->
+            new Answer.Refused(
+                view.isComplete() ? Answer.Reason.INVALID : Answer.Reason.NOT_READY,
+                "the build is revoked");
         case RETIRED -> JUST_RETIRED;
       };
     };

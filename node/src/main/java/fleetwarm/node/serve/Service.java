@@ -253,10 +253,10 @@ public final class Service {
           fetch.fingerprint(),
           revocations.guard(
               fetch.fingerprint(),
-              () -> Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name())),
+              view -> view.vouchFor(Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()))),
           reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
-      Supplier<Answer> read = () -> byRoutine(fetch);
+      Function<View, Answer> read = view -> view.vouchFor(byRoutine(fetch));
       boolean onlyLooks = Onlooker.isMarked(fetch.cohort());
       fetch(
           fetch.fingerprint(),
@@ -334,7 +334,7 @@ public final class Service {
         shop.shelf(), channel.build, fetch.routine(), channel.reports.ranking(), fetch.limit());
   }
 
-  private void fetch(Hash build, Supplier<Answer> read, Reply reply) {
+  private void fetch(Hash build, Function<View, Answer> read, Reply reply) {
     Consumer<Answer> finish =
         answer -> {
           fetches.decrementAndGet();
@@ -347,13 +347,8 @@ public final class Service {
     shop.replica()
         .completeView(
             build,
-            view ->
-                readings.run(reply::isAbandoned, () -> vouched(read.get(), view), finish, finish),
+            view -> readings.run(reply::isAbandoned, () -> read.apply(view), finish, finish),
             finish::accept);
-  }
-
-  private static Answer vouched(Answer answer, View view) {
-    return answer instanceof Answer.Found found ? view.vouchFor(found) : answer;
   }
 
   private void report(Request.Report report, Reply reply) {

@@ -1,0 +1,13 @@
+# After an outage, a herd stayed at a slow node
+
+**Found by** a model, by reading. It was a known issue without a case.
+
+**Showed as.** 90 instances started during an outage of 2 s, and a node with a thin link came back first. They had their packs 9 to 22 s after the others were back.
+
+**Cause.** In a herd, a download stays at its node for four times as long as its answer took, since moves add to the queues of busy nodes. The wait for an outage counted as such a queue. A revocation went unheard meanwhile, as the download blocked for half of that time at once.
+
+**Fix.** After a late answer, the watch for revocations asks 0.2 s into the download, and not after 1 s. If its answer takes less than half as long as the first, the trial shrinks to match. A download now looks up every 0.1 s.
+
+**Cost.** One small request more for an instance in a herd whose answer took over 0.25 s, and whose download takes between 0.2 and 1 s. The case fails without the fix.
+
+**Test.** `faults/deadlines/herd-stays-at-a-slow-node`, and `PaceTest`.
