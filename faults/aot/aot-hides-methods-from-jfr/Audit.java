@@ -11,6 +11,7 @@ public class Audit {
   static void serve() {
     for (int i = 0; i < 10; i++) {
       Till.refund();
+      new java.util.zip.Adler32().reset();
     }
   }
 
@@ -21,7 +22,7 @@ public class Audit {
     }
     Path file = Path.of("calls.jfr");
     try (Recording recording = new Recording()) {
-      recording.enable("jdk.MethodTrace").with("filter", "Audit$Till::refund");
+      recording.enable("jdk.MethodTrace").with("filter", "Audit$Till::refund;java.util.zip.Adler32::reset");
       recording.start();
       serve();
       recording.stop();

@@ -11,7 +11,7 @@ start() {
 }
 
 plain -jar audit.jar traced
-grep -q '^10 calls' expected || broken "$(cat expected expected.err)"
+grep -q '^20 calls' expected || broken "$(cat expected expected.err)"
 start
 cmp -s expected got || broken "the control failed: $(cat got got.err)"
 compare 'control: without --aot'

@@ -10,7 +10,7 @@ on() {
   printf '#!/bin/sh\nexec qemu-x86_64 -cpu %s "%s/java" "$@"\n' "$1" "$bin" >"$1/bin/java"
   chmod +x "$1/bin/java"
   "$1/bin/java" $jvm -jar app.jar 2>&1 | grep -v ^qemu >expected
-  JAVA_HOME=$work/$1 "$launcher" java --auto-seed -- $jvm -jar app.jar 2>&1 | grep -v '^fleetwarm:\|^qemu' >got
+  JAVA_HOME=$work/$1 qemu-x86_64 -cpu "$1" "$installed/fleetwarm" java --auto-seed -- $jvm -jar app.jar 2>&1 | grep -v '^fleetwarm:\|^qemu' >got
 }
 
 on Haswell

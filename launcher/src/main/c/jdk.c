@@ -106,6 +106,9 @@ Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm) {
 
 bool may_limit_avx(const Jdk *jdk, const JvmOptions *jvm) {
   if (jvm->may_vectorize || jvm->sets_avx) return false;
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("avx2")) return false;
+#endif
   // A module of the service's may require that API.
   Answer modules = {true, ""};
   if (jdk->is_linked) {

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.MainThread;
+import fleetwarm.hotspot.vm.Signals;
 import fleetwarm.hotspot.vm.VmSettings;
 import fleetwarm.hotspot.vm.VmThread;
 import fleetwarm.hotspot.wire.Alias;
@@ -182,6 +183,7 @@ public final class Instance implements Runnable {
       if (Options.maySeed(words)) {
         Definitions.start();
         MainThread.watch();
+        Signals.watch();
       }
     } catch (RuntimeException | LinkageError e) {
       if (runsPlainFor(e)) {

@@ -21,7 +21,8 @@ final class OtherAgents {
   /** Call it before main. */
   static void keepFromTheCache() {
     Detours detours = new Detours();
-    long loadClass = Detours.callee(Hook.CACHED_CLASS);
+    detours.redirect(Hook.CACHED_JDK_CLASS, unlessTraced(Hook.CACHED_JDK_CLASS));
+    long loadClass = unlessTraced(Hook.CACHED_CLASS);
     detours.redirect(
         Hook.CACHED_CLASS,
         unlessSet(Unexported.JVMTI_EXPORT_SHOULD_POST_CLASS_FILE_LOAD_HOOK, 1, loadClass));
@@ -32,6 +33,11 @@ final class OtherAgents {
             1,
             unlessSet(Unexported.JVMTI_EXPORT_REDEFINITION_COUNT, Long.BYTES, loadLambda));
     detours.redirect(Hook.CACHED_LAMBDA, guarded);
+  }
+
+  /** The flight recorder times and traces methods only of a class that the JVM parses. */
+  private static long unlessTraced(String hook) {
+    return unlessSet(Unexported.JFR_FILTER, Long.BYTES, Detours.callee(hook));
   }
 
   /** A function that gives null while a static of the JVM's is not 0, and else is another. */

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.Signals;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -18,12 +19,24 @@ import jdk.internal.misc.Signal;
  * the service could see or replace.
  */
 public final class Ending {
+  /** The JDK's step of an exit in which the service's hooks run. */
+  private static final int SLOT_OF_HOOKS = 1;
+
   private final Loaders loaders = new Loaders();
   private final Calls calls = new Calls(loaders);
 
-  /** Whether a signal has gone to any handler in Java, the JVM's own or the service's. */
+  /** Whether a signal that may mean a stop has gone to a handler, the JVM's or the service's. */
   public boolean isSignalled() {
-    return calls.wasCalled(Signal.class, "dispatch", "(I)V");
+    return calls.wasCalled(Signal.class, "dispatch", "(I)V") && !Signals.wereAllHarmless();
+  }
+
+  /** Until the service's shutdown hooks have ended, any of them can halt with another status. */
+  boolean areHooksRunning() {
+    Class<?> shutdown = loaders.of(Object.class).asked("java/lang/Shutdown");
+    return shutdown != null
+        && Raw.UNSAFE.getIntVolatile(
+                shutdown, Raw.UNSAFE.objectFieldOffset(shutdown, "currentRunningHook"))
+            == SLOT_OF_HOOKS;
   }
 
   /** Whether the service ends by itself, and is known to do so with status 0. */

@@ -292,6 +292,9 @@ public final class Seeder implements Role, Observer<World> {
       while (!ending.isSignalled() && msSince(savingNs) < LAST_COMPILES_MS && !aot.isDone()) {
         Thread.sleep(SIGNAL_CHECK_MS);
       }
+      while (succeeds && ending.areHooksRunning()) {
+        Thread.sleep(SIGNAL_CHECK_MS);
+      }
       conclude(evidence);
       save(problem.isEmpty() ? System.nanoTime() : savingNs);
     }
