@@ -22,7 +22,9 @@ public class Audit {
     }
     Path file = Path.of("calls.jfr");
     try (Recording recording = new Recording()) {
-      recording.enable("jdk.MethodTrace").with("filter", "Audit$Till::refund;java.util.zip.Adler32::reset");
+      recording
+          .enable("jdk.MethodTrace")
+          .with("filter", "Audit$Till::refund;java.util.zip.Adler32::reset");
       recording.start();
       serve();
       recording.stop();
