@@ -35,7 +35,7 @@ No difference shows through the noise but the last. We take that for the old hos
 
 ## What it does not close
 
-- The runtime's part of the host's heap is a fixed share, not a count. A build that outgrows it makes the host decide again.
+- The build is counted [by an estimate](bugs/installed-code-takes-the-guests-heap.md). One that takes most of the host's heap makes the host decide again.
 - `-Xmx` no longer bounds the process. `-XX:MaxHeapSize` does.
 - A builder counts one byte for each character of its capacity, even once it holds wider ones. Noticing that moment would take a look at every addition.
 - An exact census needs up to 32 bytes for each string, box and primitive array. If the host lacks those, the rough count stands, and may be too high.

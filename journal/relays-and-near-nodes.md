@@ -24,7 +24,7 @@ Seeders, the small runtime and a follower whose node has failed still take any n
 A relay downloads up to eight segments ahead, so a far node does not cost a round trip for each.
 
 The hard part is to tell a slow relay from one whose link to the node is full of other relays' downloads. To leave it then would multiply the herd by the instances of a host. So a relay says every 25 ms that it waits for the node, and that time has an allowance of its own: 2 MB/s, and a second at a stretch.
-The price is that a relay with a thin uplink, or one that lies, can cost more than 200 ms. A relay's own time may fall 100 ms behind 1 Gbit/s, and nothing is saved up.
+So that a relay with a thin uplink, or one that lies, cannot use all that, an instance [times the node](bugs/thin-relay-holds-code-back.md) after 100 ms. A relay's own time may fall 100 ms behind 1 Gbit/s, and nothing is saved up.
 
 `faults/client/relay-serves-a-pack-once` runs real instances through a relay while a node is down, and through a dead, a silent, a trickling and a forging one.
 

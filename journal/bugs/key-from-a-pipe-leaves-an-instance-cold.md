@@ -1,19 +1,13 @@
-# key-from-a-pipe-leaves-an-instance-cold (open)
+# A key from a pipe left an instance cold
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** An instance whose key comes through a pipe, as with bash's --key-file <(command), stays cold and says that the file holds no key.
+**Showed as.** With `--key-file <(command)`, an instance stayed cold and said that the file held no key.
 
-Class: P (another broken promise)
+**Cause.** `CacheOptions.key` read the file at each call, and a start calls it more than once.
 
-Takes: an unusual setting or program
+**Fix.** What is no regular file is read once, and its key or its error is kept. A regular file is still read anew, since it may have been rotated.
 
-Promise: J13, the line on standard error gives the cause and a remedy. The manual neither promises pipes nor rules them out.
+**Cost.** None that shows. A process that the instance starts, such as the one that publishes an AOT cache, still finds the pipe empty.
 
-Shows: The instance stays cold, and says that the file holds no key. So does one of 748aea34. `prepare --fetch` takes such a pipe.
-
-Cause: `CacheOptions.key` reads the file anew at each call, and a start calls it more than once.
-
-**Fix.** None yet.
-
-**Test.** `faults/keys/key-from-a-pipe-leaves-an-instance-cold`, which is expected to fail.
+**Test.** `faults/keys/key-from-a-pipe-leaves-an-instance-cold`, which failed without the fix.

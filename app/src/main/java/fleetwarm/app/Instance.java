@@ -145,6 +145,7 @@ final class Instance extends Thread {
                   output.err,
                   new PublicNames(options.publicPatterns)),
               options.heap);
+      guest.machine().countBuild(build.heldBytes());
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
         var cache = options.cache.config(source, options.className);

@@ -6,8 +6,8 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads single segments from the node that named them, while a relay pauses. It belongs to the
- * follower's thread, but any may close it.
+ * Reads single segments from the node that named them, while a relay pauses or lags. It belongs to
+ * the follower's thread, but any may close it.
  */
 final class Detour {
   /** As long as a download in a herd waits for a node that stalls. */
@@ -25,16 +25,22 @@ final class Detour {
 
   /** Returns the response that holds the segment, once its frame is whole. */
   Frames fetch(byte[] nonce) throws RelayLink.NodeFailed {
+    return fetch(nonce, Clock.after(2 * HEAD_MS + SEGMENT_MS));
+  }
+
+  /** The same, within a deadline. After a failure the detour is of no more use. */
+  Frames fetch(byte[] nonce, long deadlineNs) throws RelayLink.NodeFailed {
     try {
       Connection open = connection;
       if (open == null) {
-        socket.connect(node.target, node.address.port(), HEAD_MS);
+        socket.connect(
+            node.target, node.address.port(), Math.min(HEAD_MS, Clock.msUntil(deadlineNs) + 1));
         connection = open = new Connection(socket);
       }
       open.get(node.address, Relaying.PATH + Relaying.hex(nonce), "Accept: */*");
       Frames frames = new Frames(open);
-      if (open.readHead(Clock.after(HEAD_MS)) == Connection.HTTP_OK
-          && frames.poll(Clock.after(SEGMENT_MS))
+      if (open.readHead(Clock.earlier(Clock.after(HEAD_MS), deadlineNs)) == Connection.HTTP_OK
+          && frames.poll(Clock.earlier(Clock.after(SEGMENT_MS), deadlineNs))
           && frames.bodyLeft() == 0) {
         return frames;
       }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * only the waiting for bytes. It belongs to the follower's thread, but any may close it.
  *
  * <p>A herd makes relays pause, and would fill the nodes' links if it left them for that. So there
- * it takes a {@link Detour}, and returns once the relay answers again.
+ * it takes a {@link Detour}, and returns once the relay answers again. Past a relay that answers
+ * but lags, it takes a {@link Shortcut}.
  */
 final class RelayLink {
   /** The relay works, but the node is dead or slow, and no other has its segments. */
@@ -61,6 +62,7 @@ final class RelayLink {
 
   private final Address address;
   private final Route route;
+  private Shortcut shortcut = new Shortcut();
   private volatile @Nullable Socket socket;
   private volatile @Nullable String target;
   private volatile boolean isLookingUp;
@@ -76,6 +78,7 @@ final class RelayLink {
   private int pauses;
   private int detours;
   private long mostDetours;
+  private long roundTripNs;
   private long leftNs;
   private long nsPerByte;
   private long nodeLeftNs;
@@ -143,6 +146,7 @@ final class RelayLink {
 
   /** Call before the first segment of each answer. */
   void begin(boolean mayBeAHerd, long roundTripNs) {
+    this.roundTripNs = roundTripNs;
     hasMetAHerd |= mayBeAHerd; // The next node may not have seen it yet.
     nodeAllowanceNs =
         (hasMetAHerd ? HERD_ALLOWANCE_NS : NODE_ALLOWANCE_NS) + NODE_ROUND_TRIPS * roundTripNs;
@@ -162,10 +166,17 @@ final class RelayLink {
       end();
       isPaused = false;
     }
+    if (shortcut.isAhead() && !hasMetAHerd && ++detours > FEW_DETOURS) {
+      throw new SocketTimeoutException("it is much slower than the node");
+    }
+    Frames direct = isPaused ? null : takeShortcutIfDue(node, nonces.get(index));
+    if (direct != null) {
+      return direct;
+    }
     if (!isPaused) {
       Connection open = connection != null ? connection : connect();
       try {
-        Frames frames = fetch(open, node.place.exactly(), nonces, index);
+        Frames frames = fetch(open, node, nonces, index);
         pauses = 0;
         detours = 0;
         return frames;
@@ -182,28 +193,68 @@ final class RelayLink {
       throw Frames.timeout();
     }
     long startNs = System.nanoTime();
-    Detour way = detour;
-    detour = way = way != null ? way : new Detour(node);
-    Frames frames = way.fetch(nonces.get(index));
+    Frames frames = detourTo(node).fetch(nonces.get(index));
     leftNs = Math.min(ALLOWANCE_NS, leftNs + System.nanoTime() - startNs);
     return frames;
   }
 
-  private Frames fetch(Connection open, Address node, List<byte[]> nonces, int index)
+  private Detour detourTo(Link node) throws IOException {
+    Detour way = detour;
+    detour = way = way != null ? way : new Detour(node);
+    return way;
+  }
+
+  /** Null if the segment is still to come from the relay. */
+  private @Nullable Frames takeShortcutIfDue(Link node, byte[] nonce) throws IOException {
+    if (!shortcut.isDue(roundTripNs)) {
+      return null;
+    }
+    Detour way = detourTo(node);
+    long limitNs = shortcut.limitNs(roundTripNs);
+    long startNs = System.nanoTime();
+    try {
+      Frames frames = way.fetch(nonce, startNs + limitNs);
+      shortcut.askedTheNode(System.nanoTime() - startNs, /* hasCome= */ true);
+      hangUp();
+      return frames;
+    } catch (NodeFailed noFaster) {
+      shortcut.askedTheNode(limitNs, /* hasCome= */ false);
+      way.close();
+      detour = null;
+      return null;
+    }
+  }
+
+  /** The relay may still owe an answer. It starts afresh if it is asked again. */
+  private void hangUp() {
+    if (connection != null) {
+      connection.socket().close();
+      connection = null;
+    }
+    nodeLeftNs = nodeAllowanceNs;
+  }
+
+  private Frames fetch(Connection open, Link node, List<byte[]> nonces, int index)
       throws IOException {
     String headers =
-        (Relaying.NODE_HEADER + ": " + node + "\r\n")
+        (Relaying.NODE_HEADER + ": " + node.place.exactly() + "\r\n")
             + (Relaying.NEXT_HEADER + ": " + Relaying.next(nonces, index));
     open.get(address, Relaying.PATH + Relaying.hex(nonces.get(index)), headers);
     long startNs = System.nanoTime();
     long status = open.readHead(startNs + leftNs);
     for (; status == Heartbeat.HTTP_STATUS; status = open.readHead(startNs + leftNs)) {
-      nodeLeftNs -= Math.min(System.nanoTime() - startNs, leftNs);
-      startNs = System.nanoTime();
+      long waitedNs = Math.min(System.nanoTime() - startNs, leftNs);
+      nodeLeftNs -= waitedNs;
+      shortcut.waitedForTheRelay(waitedNs);
       nsPerByte = SHARED_NS_PER_BYTE;
       if (nodeLeftNs <= 0) {
         throw new SocketTimeoutException("its download from the node is too slow");
       }
+      Frames direct = takeShortcutIfDue(node, nonces.get(index));
+      if (direct != null) {
+        return direct;
+      }
+      startNs = System.nanoTime();
     }
     if (status == HTTP_BAD_GATEWAY) {
       throw new NodeFailed();
@@ -215,6 +266,8 @@ final class RelayLink {
     if (!frames.poll(startNs + leftNs) || frames.bodyLeft() != 0) {
       throw Frames.timeout();
     }
+    shortcut.waitedForTheRelay(Math.min(System.nanoTime() - startNs, leftNs));
+    shortcut.cameFromTheRelay(bytes);
     charge(startNs, nsPerByte * bytes);
     nodeLeftNs = Math.min(nodeAllowanceNs, nodeLeftNs + NODE_NS_PER_BYTE * bytes);
     return frames;
@@ -245,6 +298,7 @@ final class RelayLink {
     shunnedUntilNs = Clock.after(SHUN_MS);
     pauses = 0;
     detours = 0;
+    shortcut = new Shortcut();
     wasLeftAsLate = cause instanceof SocketTimeoutException;
     if (!Resolver.isLiteral(address.host())) {
       route.failed(String.valueOf(target));

@@ -9,6 +9,9 @@ package fleetwarm.runtime;
 public record HeapLimit(long stockBytes, long hostBytes) {
   private static final long LEAST_RESERVE = 256 << 20;
 
+  /** For the host itself, the client's buffers and one compile. */
+  private static final long FIXED_BYTES = 8 << 20;
+
   /** Only the host's heap sets a limit. */
   public static HeapLimit standard() {
     return of(Long.MAX_VALUE);
@@ -19,8 +22,26 @@ public record HeapLimit(long stockBytes, long hostBytes) {
    * the cache's client, and up to half of a small one.
    */
   public static HeapLimit of(long stockBytes) {
-    long heap = Runtime.getRuntime().maxMemory();
-    long hostBytes = heap - Math.min(heap / 2, Math.max(LEAST_RESERVE, heap / 4));
+    long hostBytes = Runtime.getRuntime().maxMemory() - reserve();
     return new HeapLimit(Math.min(stockBytes, hostBytes), hostBytes);
+  }
+
+  /** The part of the host's heap that installed code keeps, however much the guest needs. */
+  public static long codeBytes() {
+    return reserve() / 8;
+  }
+
+  /**
+   * What is left of {@link #hostBytes} beside a build that outgrows its part of the reserve. Code
+   * and claims keep their room, whether or not there are any. The guest keeps a quarter at least.
+   */
+  public long hostBytesBeside(long buildBytes) {
+    long excess = buildBytes - Math.max(reserve() / 4, reserve() - 2 * codeBytes() - FIXED_BYTES);
+    return Math.max(hostBytes / 4, hostBytes - Math.max(0, excess));
+  }
+
+  private static long reserve() {
+    long heap = Runtime.getRuntime().maxMemory();
+    return Math.min(heap / 2, Math.max(LEAST_RESERVE, heap / 4));
   }
 }

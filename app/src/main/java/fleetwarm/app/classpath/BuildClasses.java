@@ -25,6 +25,9 @@ public final class BuildClasses implements Classes {
    */
   private record Unlisted(File folder, String prefix, Set<String> earlier) {}
 
+  /** For a class's name and its place in the map. */
+  private static final int ROW_BYTES = 128;
+
   private final List<Unlisted> unlisted = new ArrayList<>();
   private Map<String, byte[]> classes = new HashMap<>();
   private final Set<File> filesRead = new HashSet<>();
@@ -114,6 +117,15 @@ public final class BuildClasses implements Classes {
       }
     }
     return classes.get(internalName);
+  }
+
+  @Override
+  public long heldBytes() {
+    long bytes = 0;
+    for (byte[] file : classes.values()) {
+      bytes += ROW_BYTES + file.length;
+    }
+    return bytes;
   }
 
   @Override

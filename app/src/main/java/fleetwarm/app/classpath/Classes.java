@@ -17,6 +17,11 @@ public interface Classes {
   /** Returns the SHA-256 that identifies this build as run by this engine on this Java release. */
   byte[] fingerprint();
 
+  /** The heap that it takes from the start. */
+  default long heldBytes() {
+    return 0;
+  }
+
   /** A folder whose classes the fingerprint lacks, as it cannot be listed; or null. */
   default @Nullable File unlistedFolder() {
     return null;

@@ -1,6 +1,7 @@
 package fleetwarm.app.serve;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the responses that clients have yet to take: in memory, and past a limit in a file. */
 final class Backlog implements Closeable {
+  private static final long MODEST_FILE_BYTES = 256 << 20;
+
   private final long memoryLimit;
   private final String folder;
   private @Nullable SpillFile file;
@@ -29,6 +32,15 @@ final class Backlog implements Closeable {
       file = new SpillFile(Path.of(folder));
     }
     return file.add(response);
+  }
+
+  /** Whether further responses may soon find no room. */
+  boolean isCrowded() {
+    File place = new File(folder);
+    return memoryBytes >= memoryLimit
+        && ((file != null && file.bytes() >= MODEST_FILE_BYTES)
+            || !place.canWrite()
+            || place.getUsableSpace() < MODEST_FILE_BYTES);
   }
 
   @Override

@@ -205,8 +205,14 @@ final class Connection {
     return parser != null || unsent != null || answered == 0;
   }
 
-  boolean overdue(long nowNs) {
-    return nowNs - deadlineNs > 0;
+  /**
+   * TCP shows a slow reader's progress only in steps of many kilobytes, so it looks like one that
+   * has stopped. Both are treated as idle, unless others need their room.
+   */
+  boolean overdue(long nowNs, boolean isCrowded) {
+    long graceNs =
+        unsent != null && parser == null && !isCrowded ? IDLE_LIMIT_NS - TRANSFER_LIMIT_NS : 0;
+    return nowNs - deadlineNs > graceNs;
   }
 
   int heldBytes() {

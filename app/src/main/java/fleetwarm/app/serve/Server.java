@@ -188,12 +188,16 @@ public final class Server implements RequestLoop {
 
   private void sweep(long nowNs) {
     lastSweepNs = nowNs;
+    boolean isCrowded =
+        unsent.isCrowded()
+            || heldBytes > MAX_HELD_BYTES / 2
+            || !limit.allowsMoreThan(selector.keys().size() - 1);
     for (SelectionKey key : selector.keys()) {
       // The kernel calls a socket writable only once a third of its buffer is free.
       if (key.attachment() instanceof Connection client && client.hasUnsent()) {
         serve(client);
       }
-      if (key.attachment() instanceof Connection client && client.overdue(nowNs)) {
+      if (key.attachment() instanceof Connection client && client.overdue(nowNs, isCrowded)) {
         heldBytes -= client.heldBytes();
         client.close();
       }

@@ -29,8 +29,12 @@ final class SpillFile implements Closeable {
     file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
   }
 
+  long bytes() {
+    return (long) taken.cardinality() * PAGE_BYTES;
+  }
+
   Unsent add(ByteBuffer response) throws IOException {
-    if ((long) taken.cardinality() * PAGE_BYTES + response.remaining() > MAX_BYTES) {
+    if (bytes() + response.remaining() > MAX_BYTES) {
       throw new IOException("4 GiB of answers are unread");
     }
     Spilled spilled = new Spilled();

@@ -48,6 +48,7 @@ public final class Tiering implements Tier {
   private final Compiles.Shop shop;
   private final Sharing<Modules> sharing;
   private final Workload workload = new Workload();
+  private final CodeSpace space = new CodeSpace();
   private final boolean connected;
   private long shareTakenNs = System.nanoTime();
   private volatile boolean isOver;
@@ -129,6 +130,7 @@ public final class Tiering implements Tier {
   }
 
   private boolean slice() {
+    makeRoomForCode();
     long nowNs = System.nanoTime();
     for (int i = 0; i < RESULTS_PER_SLICE && hasCompiles(); i++) {
       finish(compiler.done.remove(), nowNs);
@@ -196,6 +198,7 @@ public final class Tiering implements Tier {
 
   private void attend(Unit unit) {
     work();
+    makeRoomForCode();
     if (!unit.slot.fill()) {
       unit.compiles.consider(sharing.crowd() > 1);
     }
@@ -215,6 +218,14 @@ public final class Tiering implements Tier {
   @Override
   public void giveUpMemory() {
     sharing.shrinkTo(0);
+    space.shrink(workload.units());
+  }
+
+  /** A guest that has filled its heap may go on calling routines, and allocate no more. */
+  private void makeRoomForCode() {
+    if (space.isPastItsShare() && !machine.hasHeadroom()) {
+      giveUpMemory();
+    }
   }
 
   private Unit unitOf(Routine routine, int loopPc) {
@@ -233,7 +244,7 @@ public final class Tiering implements Tier {
   }
 
   private Unit newUnit(Routine routine, int loopPc) {
-    Unit unit = new Unit(routine, loopPc, sharing, shop);
+    Unit unit = new Unit(routine, loopPc, sharing, shop, space);
     workload.add(unit);
     return unit;
   }

@@ -28,11 +28,14 @@ final class Unit implements Installer<Modules> {
   /** Chains a routine's unit to those of its loops. */
   @Nullable Unit nextLoop;
 
+  private final CodeSpace space;
   private @Nullable LinkedCode linked;
+  private long linkedBytes;
   private int exits;
   private int windowStart;
 
-  Unit(Routine routine, int loopPc, Sharing<Modules> sharing, Compiles.Shop shop) {
+  Unit(Routine routine, int loopPc, Sharing<Modules> sharing, Compiles.Shop shop, CodeSpace space) {
+    this.space = space;
     this.routine = routine;
     this.loopPc = loopPc;
     heat = new Heat(routine, loopPc, shop.thresholds());
@@ -62,6 +65,7 @@ final class Unit implements Installer<Modules> {
       return Outcome.REFUSED;
     }
     linked.tieringState = this;
+    resize(CodeSpace.bytesOf(code));
     exits = 0;
     windowStart = 0;
     if (loopPc == Code.CALL_ENTRY) {
@@ -79,9 +83,15 @@ final class Unit implements Installer<Modules> {
     if (loopPc == Code.CALL_ENTRY) {
       routine.code = null;
     }
+    resize(0);
     heat.reset();
     heat.askForAttention();
     linked = null; // Last, as a discard that runs out of stack is repeated.
+  }
+
+  private void resize(long bytes) {
+    space.add(bytes - linkedBytes);
+    linkedBytes = bytes;
   }
 
   /** Entries are left for the unit's next call, unless they can spare a compile now. */

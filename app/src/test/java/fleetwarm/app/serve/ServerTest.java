@@ -211,6 +211,17 @@ class ServerTest {
     assertThat(exchange(post("many 1")).length()).isEqualTo(8_000_004);
   }
 
+  @Test
+  void run_stalledReaderHoldsTheLastRoom_isDropped() throws IOException {
+    Files.delete(folder);
+    unread("many 0");
+
+    while (exchange(post("many 1")).startsWith("500")) {
+      LockSupport.parkNanos(500_000_000);
+    }
+    assertThat(receive(sockets.get(0)).length()).isLessThan(8_000_004);
+  }
+
   /** Returns once the answer has begun to arrive. */
   private Socket unread(String request) throws IOException {
     Socket socket = connect();

@@ -4,6 +4,7 @@ import fleetwarm.runtime.model.Frame;
 import fleetwarm.runtime.model.GuestModule;
 import fleetwarm.runtime.model.LinkException;
 import fleetwarm.runtime.model.Routine;
+import fleetwarm.runtime.model.Sizes;
 
 /** Module initialization for one thread, as in JLS 12.4.2. */
 final class Initializer {
@@ -30,6 +31,9 @@ final class Initializer {
       } catch (LinkException e) {
         throw machine.throwables.make(e);
       }
+    }
+    if (!module.isLibrary()) {
+      machine.countBuild(Sizes.ofModule(module));
     }
     int outer = machine.modules.provenance.beginInitialization();
     machine.modules.beginInitialization(module);

@@ -261,6 +261,16 @@ public final class Machine {
     }
   }
 
+  /** Tells whether the host's heap has room for the runtime's own work. */
+  public boolean hasHeadroom() {
+    return headroom.isFree();
+  }
+
+  /** Counts memory that the build takes in every run of this guest. See {@link HeapLimit}. */
+  public void countBuild(long hostBytes) {
+    quota.countBuild(hostBytes);
+  }
+
   /** Returns what a virtual call of {@code resolved} runs on an object of the given type. */
   public Routine select(Routine resolved, GuestModule receiver) {
     Routine target = receiver.dispatch.selectCached(resolved);

@@ -26,6 +26,8 @@ final class Quota {
   private final Headroom headroom;
   private long stockBound;
   private long hostBound;
+  private long buildBytes;
+  private long hostLimit;
 
   /** What may be allocated before the bounds are looked at again, and what is left of that. */
   private long granted;
@@ -35,6 +37,7 @@ final class Quota {
   Quota(Modules modules, HeapLimit limit, Headroom headroom) {
     this.modules = modules;
     this.limit = limit;
+    this.hostLimit = limit.hostBytes();
     this.headroom = headroom;
   }
 
@@ -47,6 +50,13 @@ final class Quota {
   boolean take(long hostBytes) {
     allowance -= hostBytes;
     return allowance >= 0 || renew();
+  }
+
+  void countBuild(long hostBytes) {
+    buildBytes += hostBytes;
+    long left = limit.hostBytesBeside(buildBytes);
+    spend(hostLimit - left);
+    hostLimit = left;
   }
 
   private boolean renew() {
@@ -95,7 +105,7 @@ final class Quota {
   }
 
   private long room() {
-    return Math.min(limit.stockBytes() - stockBound, limit.hostBytes() - hostBound);
+    return Math.min(limit.stockBytes() - stockBound, hostLimit - hostBound);
   }
 
   /** Another thread's allocation may resize the heap between two of these calls. */

@@ -105,4 +105,14 @@ public final class Sizes {
   private static long aligned(long bytes) {
     return (bytes + 7) & -8;
   }
+
+  /**
+   * An estimate of what a module takes on the host beside its class file, once all of it has run.
+   * The class of a site counts nothing, as optimized code may do without it.
+   */
+  public static long ofModule(GuestModule module) {
+    return module.siteHost != null || module.pool == null
+        ? 0
+        : 4L * module.pool.bytes.length + 512L * module.routines.length;
+  }
 }

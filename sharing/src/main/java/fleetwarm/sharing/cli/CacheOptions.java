@@ -36,6 +36,9 @@ public final class CacheOptions {
   private List<Address> addresses = List.of();
   private String cohort = "";
   private String name = "";
+  private final Object keyLock = new Object();
+  private boolean isFromAPipe;
+  private @Nullable IOException pipesFailure;
   private volatile @Nullable FleetKey lastKey;
   private @Nullable Run seeding;
   private volatile @Nullable Address nearest;
@@ -140,15 +143,33 @@ public final class CacheOptions {
 
   public FleetKey key() throws IOException {
     try {
-      FleetKey key = FleetKey.read(keyFile());
-      lastKey = key;
-      return key;
+      return readKey(keyFile());
     } catch (IOException e) {
       String advice =
           !Arguments.isUsablePath(String.valueOf(keyFile))
               ? "; " + Arguments.NEEDS_LOCALE
               : ". Name it with --key-file or FLEETWARM_KEY_FILE.";
       throw new IOException("cannot read the fleet key: " + e.getMessage() + advice, e);
+    }
+  }
+
+  /** A file is read anew, as its key may have been rotated. A pipe can be read only once. */
+  private FleetKey readKey(File file) throws IOException {
+    synchronized (keyLock) {
+      FleetKey key = lastKey;
+      if (pipesFailure != null) {
+        throw pipesFailure;
+      } else if (key != null && (isFromAPipe || !file.isFile())) {
+        return key;
+      }
+      isFromAPipe = file.exists() && !file.isFile() && !file.isDirectory();
+      try {
+        lastKey = key = FleetKey.read(file);
+        return key;
+      } catch (IOException e) {
+        pipesFailure = isFromAPipe ? e : null;
+        throw e;
+      }
     }
   }
 
