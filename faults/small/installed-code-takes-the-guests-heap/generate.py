@@ -9,7 +9,8 @@ for c in range(CLASSES):
         print(f"static long m{m}(long h) {{ {''.join(steps)} return h; }}")
     print("static long all(long h) {", *(f"h = m{m}(h);" for m in range(METHODS)), "return h; }}")
 print("static long all(long h) {", *(f"h = C{c}.all(h);" for c in range(CLASSES)), "return h; }")
-print("""
+print(
+    """
 static void work(int rounds) {
   long h = 1;
   for (int i = 0; i < rounds; i++) {
@@ -28,4 +29,5 @@ public static void main(String[] args) {
   }
   work(after);
   System.out.println(rows + " rows of " + table.length);
-}}""")
+}}"""
+)
