@@ -8,7 +8,7 @@ from pathlib import Path
 
 from rig import Clients, Rig, case, could_not_run
 
-RULES = Path(sys.argv[1]).resolve().parent / "deploy/monitoring/alerts.yaml"
+RULES = Path(__file__).resolve().parents[3] / "deploy/monitoring/alerts.yaml"
 BOTH = 'count(ALERTS{alertstate="firing",alertname=~"FleetwarmCacheIsDown|FleetwarmNodeIsNotReady"})'
 
 
@@ -29,8 +29,9 @@ def alerts_fire(r, state):
     fire = subprocess.run([os.environ["PROMTOOL"], "test", "rules", file], capture_output=True).returncode == 0
     print(f"/ready says {ready}: expected both alerts on readiness to fire; got {fire}")
     print(f"  fleetwarm_node_ready is {dict(samples)['fleetwarm_node_ready']}")
-    print(f"  status exits with {r.admin('status').returncode}")
-    return fire
+    status = r.admin("status").returncode
+    print(f"  status exits with {status}")
+    return fire and status == 1
 
 
 def main():

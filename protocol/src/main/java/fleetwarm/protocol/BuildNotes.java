@@ -22,7 +22,7 @@ public record BuildNotes(List<Note> notes) {
 
   private static final int MAX_NAMES = 16;
   private static final int MAX_PROGRAMS = 16;
-  private static final int MAX_MILESTONES = 3;
+  private static final int MAX_MILESTONES = 4;
 
   /** Of runs that were started alike, only the latest word and final note count. */
   private static final int MAX_RUNS = 64;

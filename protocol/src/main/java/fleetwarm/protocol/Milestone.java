@@ -7,5 +7,7 @@ public enum Milestone {
   /** It got a name. */
   NAMED,
   /** A named seeder told of its run. */
-  SEEDED
+  SEEDED,
+  /** A build with its code had been retired. It has no stamp, and its number is 1. */
+  RETURNED
 }

@@ -35,6 +35,9 @@ public record NodeStatus(
   public static final String CROWDED =
       "its status leaves out the least used builds whose fingerprints end in ";
 
+  /** Begins the state of a node that has caught up, but has no room even for a small pack. */
+  public static final String TURNS_AWAY = "turning instances away";
+
   static final int KIND = 6;
 
   /**
@@ -130,6 +133,11 @@ public record NodeStatus(
   /** Whether it leaves out builds. {@link Request.StatusPage} lists them all. */
   public boolean isCut() {
     return state.contains(CROWDED);
+  }
+
+  /** Whether it is ready, and has room to start instances. */
+  public boolean takesInstances() {
+    return ready && !state.startsWith(TURNS_AWAY);
   }
 
   public NodeStatus with(List<Build> others) {

@@ -75,7 +75,7 @@ final class Newest {
     Set<List<String>> returned = new HashSet<>();
     for (Build build : builds) {
       debuts.merge(releaseOf(build), date.applyAsLong(build), Math::min);
-      if (build.epoch() > 0) {
+      if (build.epoch() > 0 || build.notes().order(Milestone.RETURNED) > 0) {
         returned.add(releaseOf(build));
       }
     }

@@ -65,6 +65,8 @@ final class StatusCommand implements Callable<Integer> {
     out.flush();
     if (!survey.isServing()) {
       throw new IOException(Survey.NOT_SERVING);
+    } else if (survey.statuses().stream().noneMatch(NodeStatus::takesInstances)) {
+      throw new IOException("no node is ready, as their disks have no room for packs");
     }
     return 0;
   }
@@ -193,7 +195,7 @@ final class StatusCommand implements Callable<Integer> {
     JsonObject json = new JsonObject();
     json.addProperty("address", answer.address().toString());
     json.addProperty("reachable", status != null);
-    json.addProperty("ready", status != null && status.ready());
+    json.addProperty("ready", status != null && status.takesInstances());
     json.addProperty("state", status == null ? answer.problem() : status.state());
     if (status != null) {
       json.addProperty("cluster", Long.toHexString(status.member().cluster()));

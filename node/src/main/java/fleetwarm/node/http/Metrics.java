@@ -131,7 +131,8 @@ final class Metrics {
 
   private void setStatus(NodeStatus status) {
     List<NodeStatus.Build> builds = status.builds();
-    gauge("ready", "1 once the node has caught up.").set(status.ready() ? 1 : 0);
+    gauge("ready", "1 once the node has caught up, unless it turns instances away.")
+        .set(status.takesInstances() ? 1 : 0);
     gauge("members", "The cluster's members, as this node knows them.")
         .set(status.member().clusterSize());
     gauge("builds", "Builds that have entries.")

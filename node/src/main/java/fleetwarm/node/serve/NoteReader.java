@@ -10,6 +10,7 @@ import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
@@ -198,6 +199,10 @@ final class NoteReader {
                 .toList();
         long firstAtS = listings.stream().mapToLong(Listing::hotness).min().orElse(0);
         told.forEach(each -> notes.addAll(derivedFrom(each, firstAtS)));
+        if (told.stream()
+            .anyMatch(each -> RetiredReleases.have(shelf, id.fingerprint(), codeOf(each)))) {
+          notes.add(new Note(Note.Kind.ORDER, Milestone.RETURNED.name(), 1));
+        }
         traits = told.isEmpty() ? Traits.NONE : told.get(0);
       } else {
         notes.addAll(highest(id, kind, listings, BuildNotes.mostOf(kind)));
@@ -217,7 +222,11 @@ final class NoteReader {
   private static List<Note> derivedFrom(Traits traits, long firstAtS) {
     return List.of(
         new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS),
-        new Note(Note.Kind.CODE, Objects.toString(traits.get(Traits.CODE), ""), 0));
+        new Note(Note.Kind.CODE, codeOf(traits), 0));
+  }
+
+  private static String codeOf(Traits traits) {
+    return Objects.toString(traits.get(Traits.CODE), "");
   }
 
   /** Each text once. A note is left out if it is too large, or its build is being retired. */

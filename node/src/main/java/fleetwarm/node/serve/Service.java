@@ -78,6 +78,15 @@ public final class Service {
     sightings = new Sightings(shop.nowMs());
     purgeDates = new PurgeDates(shop, wallClock);
     notes = new NoteReader(shop.shelf());
+    shop.replica()
+        .withStore(
+            store ->
+                store.onDrop(
+                    build ->
+                        RetiredReleases.add(
+                            store,
+                            build.id().fingerprint(),
+                            notes.status(build, 0, 0).notes().code())));
     revocations = new Revocations(shop.shelf());
     readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
     hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());
@@ -479,7 +488,8 @@ public final class Service {
         member,
         now.isReady(),
         now.isConfirmed(),
-        now.words() + (full.isEmpty() ? "" : NodeStatus.FULL + full),
+        (now.isReady() && turnsFollowersAway() ? NodeStatus.TURNS_AWAY : now.words())
+            + (full.isEmpty() ? "" : NodeStatus.FULL + full),
         held.stream().mapToLong(Holding::bytes).sum(),
         channels.followers(),
         peers,

@@ -117,6 +117,7 @@ final class Stamps {
           kind == Note.Kind.TRAITS && store.shelf().listings(build, kind.routine()).isEmpty();
       case NAMED -> kind == Note.Kind.NAME;
       case SEEDED -> kind == Note.Kind.RUN && entry.label().hotness() != 0;
+      case RETURNED -> false;
     };
   }
 

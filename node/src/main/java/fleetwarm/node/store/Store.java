@@ -41,6 +41,7 @@ public final class Store {
   private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final RecentItems recent = new RecentItems();
   private Function<BuildId, List<Note>> outlasting = build -> List.of();
+  private Consumer<Holding> onDrop = build -> {};
   private Consumer<Hash> onPurge = build -> {};
   private Commit open = new Commit();
   private @Nullable Commit syncing;
@@ -249,6 +250,11 @@ public final class Store {
     onPurge = listener;
   }
 
+  /** The listener can still read the build, and what it writes goes into the commit of the drop. */
+  public void onDrop(Consumer<Holding> listener) {
+    onDrop = listener;
+  }
+
   /** Drops all that the build has in a lower epoch. */
   public void raiseEpoch(BuildId next) {
     Holding old = build(next.fingerprint());
@@ -256,6 +262,7 @@ public final class Store {
       return;
     }
     List<Note> kept = next.epoch() == old.id().epoch() + 1 ? outlasting.apply(old.id()) : List.of();
+    onDrop.accept(old);
     // No record may outlast its entries: a peer would ask for them for ever.
     shelf.sequences(old.id(), 0, Long.MAX_VALUE).forEach(this::deleteRecord);
     if (syncing != null) {

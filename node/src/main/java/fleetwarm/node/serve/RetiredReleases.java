@@ -1,0 +1,31 @@
+package fleetwarm.node.serve;
+
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Shelf;
+import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Scope;
+
+/**
+ * The code of the builds that this node has dropped. A release can come back with another
+ * fingerprint, as on another kind of JVM, and must not pass for a new one.
+ */
+final class RetiredReleases {
+  private RetiredReleases() {}
+
+  static void add(Store store, Hash fingerprint, String code) {
+    if (!code.isEmpty()) {
+      store.writeNote(nameOf(fingerprint, code), new byte[] {1});
+    }
+  }
+
+  static boolean have(Shelf shelf, Hash fingerprint, String code) {
+    return !code.isEmpty() && shelf.note(nameOf(fingerprint, code)) != null;
+  }
+
+  /** A publisher chooses the text for its code, so only a digest of it is kept. */
+  private static String nameOf(Hash fingerprint, String code) {
+    return "retired "
+        + Hash.of(new ByteWriter().string(Scope.ownerOf(fingerprint)).string(code).toByteArray());
+  }
+}
