@@ -4,7 +4,6 @@ Model testers and authors left these. None has a script. The files in [reviews](
 
 ## The service
 
-- A seeder's service runs for about 10 ms after its agents' last events.
 - Some [suspicions about starts](suspicions-about-starts.md) are true and not fixed, and some are not judged.
 - A symbol's wrong address is believed if it lies inside its own section.
 

@@ -1,11 +1,13 @@
-# failed-allocations-keep-their-frames (open)
+# Five more allocations lost their frames
 
 **Found by** a model.
 
-**Shows as.** An OutOfMemoryError lacks its top frames wherever C2 made an allocation of a call. A JVM gives only its first four a trace.
+**Showed as.** An `OutOfMemoryError` from `clone`, `copyOfRange`, `Array.newInstance`, `concat` or a builder lacked its top frames.
 
-Five more ways to the bug of `full-heap-trace-lacks-its-frames`. [The journal](../../../journal/bugs/full-heap-trace-lacks-its-frames.md) has what was tried.
+**Cause.** As [for `Arrays.copyOf`](full-heap-trace-lacks-its-frames.md).
 
-**Fix.** None yet.
+**Fix.** The same.
 
-**Test.** `faults/claims/failed-allocations-keep-their-frames`, which is expected to fail.
+**Cost.** That entry has it.
+
+**Test.** `faults/claims/failed-allocations-keep-their-frames`, which we saw fail without the fix.

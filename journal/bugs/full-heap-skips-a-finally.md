@@ -6,8 +6,8 @@
 
 **Cause.** A failed allocation [sent its frame back to the interpreter](full-heap-trace-lacks-its-frames.md). That needs room for the objects that C2 has removed, and HotSpot drops the frame if there is none.
 
-**Fix.** That change is undone.
+**Fix.** A frame with such an object throws at once.
 
-**Cost.** A trace can lack its top frames again.
+**Cost.** [Its trace can lack the top frames](trace-lacks-frames-beside-a-removed-object.md).
 
 **Test.** `faults/claims/full-heap-skips-a-finally`, which the tester saw fail.

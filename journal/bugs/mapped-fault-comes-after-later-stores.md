@@ -1,21 +1,23 @@
-# Shared code goes on after a fault in a mapped file (open)
+# Shared code went on after a fault in a mapped file
 
 **Found by** a model tester, on [the fix for such a fault's handler](mapped-fault-escapes-its-handler.md). e0f0cbc has it too.
 
-**Shows as.** A fresh instance reads a truncated mapped file, adds what a register held to a total, and throws only when the method returns. Plain `java` throws at the read until C2 has compiled the method.
+**Showed as.** A fresh instance read a truncated mapped file, added what a register held to a total, and threw only when the method returned. Plain `java` throws at the read until it has compiled the method.
 
-**Cause.** The VM skips the faulting instruction, and throws at the next safepoint poll. The refusal sees only handlers within the same compile.
+**Cause.** The VM skips the faulting instruction, and throws at the next safepoint poll.
 
-**What failed.** A seeder refused all code that has inlined a direct buffer's access. The case then passed, but it was not kept: such code cannot tell a mapped buffer from any other direct one, so it
-would keep a service's network code cold. It also leaves out segments and `Unsafe`. Its cost on the samples was not measured.
+**Fix.** Code that has inlined an access through a buffer, a segment or a library's `Unsafe` claims `NoMappedFile`. A hook discards it when the VM links the native method behind `FileChannel.map`.
 
-We tried two more ways on this case, on [the one with a broad handler](mapped-fault-escapes-a-broad-handler.md), and on a form that reads in a loop.
+**What failed.**
 
 | Way | Result |
 | --- | --- |
-| [A poll after each access](../patches/poll-after-a-raw-access.patch) | All three still went wrong. C2 removes polls that it thinks needless, which is the likely cause. We did not look at the code. |
-| A direct buffer's `getInt` is never inlined, by a compile command | All three passed, as the accessor's return throws in time. But under plain `java` with that command, a sum of 1,024 numbers took 5,834 ns in place of 301. Every service with direct buffers would pay that, and segments and `Unsafe` are still left out. |
+| Refusing all code with a direct buffer's access | It passed, but would keep every service's network code cold. |
+| A safepoint poll after each access | It still went wrong, probably because C2 removes polls that it thinks needless. |
+| Never inlining a direct buffer's accessors | It passed, but a sum of 1,024 numbers took 5,834 ns in place of 301. |
 
-**Left to try.** Such calls only in a seeder that has mapped a file. Other seeders' code would then need a claim that the instance has mapped none, and a tripwire for it.
+**Left.** [Files that native code maps](fault-in-a-native-mapping-comes-late.md).
 
-**Test.** `faults/claims/mapped-fault-comes-after-later-stores`, which is expected to fail.
+**Cost.** A service that maps a file compiles those methods for itself, even those that only reach the heap or other buffers. Other services pay for one hook and one claim.
+
+**Test.** `faults/claims/mapped-fault-comes-after-later-stores`, which we saw fail without the fix. `first-mapping-meets-shared-code` has code that went in before the mapping.

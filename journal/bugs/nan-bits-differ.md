@@ -10,7 +10,7 @@
 
 **What failed.** Refusing each compile with a sum or product of floats passed the case, but hardly any code that computes with floats would be shared.
 
-**Cost.** Such loops are no longer vectorized in shared code, nor in a seeder. These are the nanoseconds of CPU time for 1,024 doubles in a seeder, each the best of 25 rounds in one run on busy cores:
+**Cost.** A loop with such tests is not vectorized. These are the nanoseconds of CPU time for 1,024 doubles in a seeder, each the best of 25 rounds in one run on busy cores:
 
 | Loop | Before | After |
 | --- | --- | --- |
@@ -18,7 +18,7 @@
 | A dot product | 602 | 793 |
 | The length of a path, with a square root | 2,496 | 2,795 |
 
-So such arithmetic counts as a handicap, and an instance hands that code over to its own compilers if it takes 0.8% of the time. Where nothing is handed over, the cost stays for good: beside a virtual thread under G1, a model tester measured 769 ns in place of 75 for a loop over floats.
+So such arithmetic counts as a handicap, and an instance hands that code over to its own compilers if it takes 0.8% of the time. Where nothing is handed over, the cost stays for good. So [code with vectors is not shared](floats-stay-slow-beside-a-virtual-thread.md).
 
 A seeder of the sample `routes` had published 2,907 methods when `explain` listed none as refused for a NaN. The other samples were not run.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The failure was [left for the interpreter to report](full-heap-trace-lacks-its-frames.md). But the frame first needed an object that C2 had removed. HotSpot throws without a report if it has no room for that.
 
-**Fix.** That change is undone.
+**Fix.** A frame with such an object throws at once.
 
-**Cost.** A trace can lack its top frames again, as in hot code under plain `java`.
+**Cost.** [Its trace can lack the top frames](trace-lacks-frames-beside-a-removed-object.md), as in hot code under plain `java`.
 
 **Test.** `faults/claims/unreported-allocation-skips-the-exit`. It is the tester's. In the author's one run without the fix it passed, so it does not always show the bug.

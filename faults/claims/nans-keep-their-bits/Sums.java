@@ -52,9 +52,24 @@ public class Sums {
     return all[40];
   }
 
+  /** Each turn needs the last, so C2 has no use for vectors. */
+  static double inChain(double a, double b) {
+    for (int i = 0; i < 64; i++) {
+      b = a + b * 0.5;
+    }
+    return b;
+  }
+
   static long[] all(double a, double b, float c, float d) {
     double[] doubles = {
-      sum(a, b), timesOne(a), byOne(a), ceiling(a), fused(a, b), rest(a, b), inLoop(a, b)
+      sum(a, b),
+      timesOne(a),
+      byOne(a),
+      ceiling(a),
+      fused(a, b),
+      rest(a, b),
+      inLoop(a, b),
+      inChain(a, b)
     };
     float[] floats = {product(c, d), lessZero(c), thereAndBack(c), greater(c, d)};
     long[] bits = new long[doubles.length + floats.length];

@@ -7,7 +7,7 @@ compile classes "$here/Sums.java"
 jvm="$jvm -XX:CompileCommand=quiet -XX:CompileCommand=exclude,Sums::all -cp classes"
 
 all_have_code() {
-  for name in sum product timesOne byOne lessZero thereAndBack ceiling greater fused rest inLoop; do
+  for name in sum product timesOne byOne lessZero thereAndBack ceiling greater fused rest inChain; do
     method=Sums.$name
     has_code || return
   done

@@ -3,6 +3,7 @@ import sys
 from fleet import Fleet, until
 
 f = Fleet(sys.argv[1], beside_agent=False)
+f.takes_census = True
 f.rig.run("keygen", "--service", "mart", "mart.key")
 f.rig.run("keygen", "--service", "mart", "--reader", "reader.key")
 auto = ["--auto-seed", "--key-file", "mart.key"]

@@ -87,6 +87,9 @@ public final class Capturer {
     if (usesVectorApi(compilation)) {
       throw new Refusal(Reason.INTRINSIC, "it uses the Vector API");
     }
+    if (compilation.triesVectors()) {
+      throw new Refusal(Reason.INTRINSIC, "tests for NaN would keep its loop from using vectors");
+    }
     if (Exclusions.changesIntrinsics(compilation.method())) {
       throw new Refusal(Reason.INTRINSIC, "a compiler command or directive changes its intrinsics");
     }

@@ -18,6 +18,7 @@ import fleetwarm.hotspot.names.TargetOf;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Compilation.Constant;
 import fleetwarm.hotspot.record.Compilation.Read;
+import fleetwarm.hotspot.record.NanChecks;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
@@ -101,6 +102,10 @@ final class Constants {
 
   /** Says that a path leads to a method, which may be a lambda form's. */
   void reach(Name name, VmMethod method, Level level) throws Refusal {
+    if (NanChecks.testsArgumentsOf(method)) {
+      throw new Refusal(
+          Reason.INTRINSIC, "a handle would call " + method + " with no test for NaN");
+    }
     Class<?> holder = method.holder.mirror();
     if (holder.isHidden() && !naming.canName(holder)) {
       hiddenLevels.put(VmClass.addressOf(holder), level);
@@ -358,7 +363,11 @@ final class Constants {
       return;
     }
     if (Privacy.isNeverFolded(field)) {
-      hide(field);
+      // C2 reads any string that is no literal, unless it must first load that string.
+      hide(
+          object instanceof String && holder.level == Level.DEEP && holder.culprit != null
+              ? holder.culprit
+              : field);
       return;
     }
     if (field.isStable() && read.value() == null && read.bits() == 0) {

@@ -13,7 +13,10 @@ enum Level {
    * of the class. The service may hold some of them too, so their numbers and texts are checked.
    */
   LINKED,
-  /** All that C2 can fold from it, since it is a literal or the operator has called it public. */
+  /**
+   * Also a text, a box, and all that a handle holds, since it is a literal or the operator has
+   * called it public.
+   */
   DEEP;
 
   /** Tells whether a number, a null or which constant it is may be published. */

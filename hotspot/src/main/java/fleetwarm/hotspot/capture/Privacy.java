@@ -87,9 +87,9 @@ final class Privacy {
     return false;
   }
 
-  /** Tells whether C2 was allowed to read a field of a string. The operator's count as such too. */
+  /** Tells whether C2 was allowed to read a field of a string. */
   static boolean isPieceOfASite(String text, VmField field, Level level) {
-    return (level == Level.LINKED || level == Level.DEEP)
+    return level == Level.LINKED
         && (field.name().equals("value") || field.name().equals("coder"))
         && !VmStrings.mayBeLiteral(text);
   }
@@ -120,11 +120,8 @@ final class Privacy {
       return ofStatic(field, ofHolder, read, code);
     }
     if (ofHolder == Level.DEEP && type != Class.class) {
-      // Frameworks fill the finals of ordinary classes and enums through reflection.
-      boolean isAsConstructed = type.isRecord() || type.isHidden() || Origins.isOfTheJdk(type);
-      return isAsConstructed || publicity.isDeclared(type, field.name())
-          ? Level.DEEP
-          : Level.PRIVATE;
+      // No hook sees a store into an object. A handle is of no use unless it is folded.
+      return isMachinery(type) || holdsArguments(type) ? Level.DEEP : Level.PRIVATE;
     }
     if (!Origins.isOfTheJdk(type)) {
       return Level.PRIVATE;

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Places.Place;
 import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.claims.NoMappedFile;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.code.Patch;
@@ -79,6 +80,10 @@ final class Relocator {
     follow(tables.position(0).limit(relocationBytes), kept);
     if (Frames.claimRoom(compilation, blob, returns, naming)) {
       holes.symbol(naming.of(compilation.method()), Image.LARGE_FRAME);
+    }
+    if (RawAccesses.areIn(compilation)) {
+      naming.claim(new NoMappedFile());
+      holes.symbol(naming.of(compilation.method()), Image.RAW_ACCESS);
     }
     kept.position((kept.position() + 7) & ~7);
     blob.put4(Header.RELOCATIONS_SIZE, kept.position());

@@ -4,6 +4,7 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.ClassNames;
 
 /** A class's module exports it to that of another class, which reads it. Neither can be undone. */
 public final class Exported extends NameClaim {
@@ -16,7 +17,7 @@ public final class Exported extends NameClaim {
 
   public static boolean isExported(Class<?> type, Class<?> user) {
     return user.getModule().canRead(type.getModule())
-        && type.getModule().isExported(type.getPackageName(), user.getModule());
+        && type.getModule().isExported(packageOf(type), user.getModule());
   }
 
   @Override
@@ -26,6 +27,15 @@ public final class Exported extends NameClaim {
             && isExported(type, from)
         ? Verdict.HOLDS
         : Verdict.NOT_YET;
+  }
+
+  /** The JDK's own method would intern the class's name. */
+  private static String packageOf(Class<?> type) {
+    if (type.isArray()) {
+      return packageOf(type.getComponentType());
+    }
+    String name = ClassNames.of(type.isPrimitive() ? Object.class : type);
+    return name.substring(0, Math.max(name.lastIndexOf('.'), 0));
   }
 
   @Override

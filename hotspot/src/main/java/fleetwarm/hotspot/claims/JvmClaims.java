@@ -25,6 +25,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
   static final int EXPORTED = 14;
   static final int NESTMATES = 15;
   static final int DOUBLED_STACKS = 16;
+  static final int NO_MAPPED_FILE = 17;
 
   @Override
   public Claim<World> read(ByteReader in) {
@@ -46,6 +47,7 @@ public final class JvmClaims implements ClaimDecoder<World> {
       case EXPORTED -> new Exported(Name.read(in), Name.read(in));
       case NESTMATES -> new Nestmates(Name.read(in), Name.read(in));
       case DOUBLED_STACKS -> new DoubledStacks();
+      case NO_MAPPED_FILE -> new NoMappedFile();
       default -> throw new MalformedException("there is no kind of claim " + kind);
     };
   }

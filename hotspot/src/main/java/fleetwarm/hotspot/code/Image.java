@@ -47,6 +47,9 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
   /** The method once more, if its frame needs a doubled stack. It fills no hole. */
   public static final byte LARGE_FRAME = 5;
 
+  /** The same if it may reach memory outside the heap. */
+  public static final byte RAW_ACCESS = 6;
+
   /** Where a part starts in the body. */
   public int start(int part) {
     int start = 0;

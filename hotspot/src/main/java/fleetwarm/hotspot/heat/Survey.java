@@ -27,6 +27,9 @@ public final class Survey {
   /** Code that has not been seen for so many is cold. So many without new code end the survey. */
   private static final int RECENT_SAMPLES = 3 * EPOCH_SAMPLES;
 
+  /** Only redeploys give a method so many compiles on average, and their old code is gone. */
+  private static final int MOST_COMPILES = 8;
+
   private static final class Method {
     final long name;
     long seenAt = -RECENT_SAMPLES;
@@ -36,6 +39,7 @@ public final class Survey {
 
     long firstSample;
     int charges;
+    int lastCompileId;
 
     Method(long name, long firstSample) {
       this.name = name;
@@ -49,7 +53,7 @@ public final class Survey {
 
   private final List<Method> methods = new ArrayList<>();
   private final LongMap<Method> byName = new LongMap<>();
-  private final LongMap<Method> byCompileId = new LongMap<>();
+  private LongMap<Method> byCompileId = new LongMap<>();
   private @Nullable Sampler sampler;
   private long tickNs = TICK_NS;
   private long nextTickNs = System.nanoTime();
@@ -66,7 +70,14 @@ public final class Survey {
       methods.add(method);
       samplesAtNewMethod = samples;
     }
+    method.lastCompileId = compileId;
     byCompileId.put(compileId, method);
+    if (byCompileId.size() > MOST_COMPILES * methods.size()) {
+      byCompileId = new LongMap<>();
+      for (Method each : methods) {
+        byCompileId.put(each.lastCompileId, each);
+      }
+    }
   }
 
   /** Returns how long it can wait for the next call. */

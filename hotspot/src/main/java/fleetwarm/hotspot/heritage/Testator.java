@@ -59,7 +59,7 @@ public final class Testator {
   private static final int LEAST_BYTES = 300;
 
   private final Estate estate;
-  private final LongMap<Code> codes = new LongMap<>();
+  private LongMap<Code> codes = new LongMap<>();
   private volatile @Nullable HeatMap heat;
   private final AtomicInteger maps = new AtomicInteger();
   private int wills;
@@ -86,6 +86,13 @@ public final class Testator {
             - Raw.UNSAFE.getInt(header, Raw.BYTES + Unpublished.CODE_SKIPPED_BYTES);
     long name = entry.image().symbols()[0];
     codes.put(compilation.method().address, new Code(name, bytes, isLukewarm, inlined));
+  }
+
+  /** Returns how many methods that were. */
+  public int forgetUnloaded(Vm vm) {
+    int before = codes.size();
+    codes = vm.withoutUnloaded(codes);
+    return before - codes.size();
   }
 
   /** Any thread may call this. */

@@ -1,5 +1,9 @@
 package fleetwarm.hotspot.install;
 
+import static fleetwarm.hotspot.install.MethodNames.descriptorOf;
+import static fleetwarm.hotspot.install.MethodNames.nameOf;
+import static fleetwarm.hotspot.install.MethodNames.nameOfHolder;
+import static fleetwarm.hotspot.install.MethodNames.poolOf;
 import static fleetwarm.hotspot.vm.Prefixes.jumpIfStarts;
 
 import fleetwarm.hotspot.code.CompiledMethods;
@@ -26,11 +30,6 @@ import fleetwarm.hotspot.vm.VmSymbol;
  * {@link UnsafeNatives} sees it. The JDK's own stores stay as they are, since it guesses no offset.
  */
 final class CompiledStores {
-  private static final long BODY = VmTables.offset("Method::_constMethod");
-  private static final long NAME = VmTables.offset("ConstMethod::_name_index");
-  private static final long DESCRIPTOR = VmTables.offset("ConstMethod::_signature_index");
-  private static final int POOL_ENTRIES = VmTables.sizeOf("ConstantPool");
-
   /** How the descriptor of each access to an object starts. That of a load has no more. */
   private static final String OBJECT_AND_OFFSET = "(Ljava/lang/Object;J";
 
@@ -136,9 +135,9 @@ final class CompiledStores {
     Word method = p.argument(0);
     Label no = p.label();
     p.jumpIf(nameOfHolder(p, method), Test.UNEQUAL, unsafe, no);
-    Word descriptor = symbolOf(p, method, DESCRIPTOR);
+    Word descriptor = descriptorOf(p, method);
     jumpIfStarts(p, descriptor, no, OBJECT_AND_OFFSET + ")");
-    jumpIfStarts(p, symbolOf(p, method, NAME), no, "setMemory", "copy");
+    jumpIfStarts(p, nameOf(p, method), no, "setMemory", "copy");
     jumpIfStarts(p, descriptor, accesses, OBJECT_AND_OFFSET);
     p.mark(no);
     p.give(Word.ZERO);
@@ -156,7 +155,7 @@ final class CompiledStores {
     Word method = p.argument(0);
     Word holder = nameOfHolder(p, method);
     p.jumpIf(holder, Test.UNEQUAL, unsafe, outside);
-    jumpIfStarts(p, symbolOf(p, method, DESCRIPTOR), knows, "(J");
+    jumpIfStarts(p, descriptorOf(p, method), knows, "(J");
     p.give(PASSES_ON);
     p.mark(outside);
     jumpIfCallsForHandle(p, method, mayGuess);
@@ -187,7 +186,8 @@ final class CompiledStores {
     p.store(wanted, 0, unsafe);
     long search = Native.function("memmem");
     p.jumpIfZero(
-        p.call(search, p.add(pool, POOL_ENTRIES), bytes, wanted, Word.of(Long.BYTES)), next);
+        p.call(search, p.add(pool, MethodNames.POOL_ENTRIES), bytes, wanted, Word.of(Long.BYTES)),
+        next);
     p.mark(yes);
     p.give(Word.ONE);
     p.mark(no);
@@ -197,21 +197,7 @@ final class CompiledStores {
 
   /** These are the forms through which a method handle may call {@code Unsafe}. */
   private static void jumpIfCallsForHandle(Procedure p, Word method, Label target) {
-    jumpIfStarts(p, symbolOf(p, method, NAME), target, "invokeSpecial", "invokeVirtual");
-  }
-
-  private static Word poolOf(Procedure p, Word method) {
-    return p.load(p.load(method, BODY), VmTables.offset("ConstMethod::_constants"));
-  }
-
-  private static Word nameOfHolder(Procedure p, Word method) {
-    Word holder = p.load(poolOf(p, method), VmTables.offset("ConstantPool::_pool_holder"));
-    return p.load(holder, VmTables.offset("Klass::_name"));
-  }
-
-  private static Word symbolOf(Procedure p, Word method, long indexAt) {
-    Word index = p.load(p.load(method, BODY), indexAt, 2);
-    return p.load(p.add(poolOf(p, method), p.shift(index, 3)), POOL_ENTRIES);
+    jumpIfStarts(p, nameOf(p, method), target, "invokeSpecial", "invokeVirtual");
   }
 
   private static Word valueOf(Procedure p, String variable) {

@@ -31,6 +31,9 @@ final class Reliances {
   /** A reliance of no class: its frame is larger than the interpreter's. */
   static final long WIDE_STACKS = 2;
 
+  /** Another: it may reach memory outside the heap. */
+  static final long NO_MAPPED_FILE = 3;
+
   /** In place of a reliance, for all shared code. */
   static final long ANY = 0;
 
@@ -58,6 +61,8 @@ final class Reliances {
         reliance = VmClass.addressOf(holder) + STATICS;
       } else if (form == Image.LARGE_FRAME) {
         reliance = WIDE_STACKS;
+      } else if (form == Image.RAW_ACCESS) {
+        reliance = NO_MAPPED_FILE;
       } else if ((i == 0 || form == Image.INLINED) && symbols[i] instanceof VmMethod method) {
         reliance = VmClass.addressOf(method.holder.mirror()) + RESOLUTIONS;
       }

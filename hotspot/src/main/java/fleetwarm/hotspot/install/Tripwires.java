@@ -62,7 +62,9 @@ public final class Tripwires {
       Tripwires wires = new Tripwires();
       wires.watchResolution();
       NarrowThreads.watch(wires.detours, wires.discard);
+      MappedFiles.watch(wires.detours, wires.discard);
       Descents.watch();
+      FailedAllocations.watch(wires.detours);
       watchesResolution = true;
     }
   }

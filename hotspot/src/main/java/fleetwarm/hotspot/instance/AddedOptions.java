@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.ClassNames;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
@@ -151,7 +152,7 @@ final class AddedOptions {
   /** The JDK keeps its first answer, which an earlier agent may have asked for. */
   private static void dropCopyOfRecord(Instrumentation instrumentation) {
     for (Class<?> type : instrumentation.getInitiatedClasses(null)) {
-      if (type.getName().equals("sun.management.ManagementFactoryHelper")) {
+      if (ClassNames.of(type).equals("sun.management.ManagementFactoryHelper")) {
         Object jvm = ClassPath.read(type, type, "jvm");
         if (jvm != null) {
           long copy = Raw.UNSAFE.objectFieldOffset(jvm.getClass(), "vmArgs");

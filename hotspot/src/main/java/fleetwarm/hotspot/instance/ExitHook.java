@@ -84,13 +84,17 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
     return status != null || exit == Exit.AFTER_MAIN;
   }
 
-  ExitDeadline setDeadline() {
-    ExitDeadline set = new ExitDeadline(SILENT_SECONDS, status != null ? status.intValue() : 1);
-    deadline = set;
-    if (status == null && MainThread.hasEndedWithoutException() && new Ending().hasMainBegun()) {
-      set.setStatus(0);
+  ExitDeadline prepareDeadline() {
+    if (status != null) {
+      return new ExitDeadline(status.intValue());
     }
-    return set;
+    return new ExitDeadline(
+        MainThread.hasEndedWithoutException() && new Ending().hasMainBegun() ? 0 : 1);
+  }
+
+  void begin(ExitDeadline prepared) {
+    prepared.putOff(SILENT_SECONDS);
+    deadline = prepared;
   }
 
   @Override

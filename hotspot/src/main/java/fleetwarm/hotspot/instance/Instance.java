@@ -5,6 +5,7 @@ import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.OwnRequests;
 import fleetwarm.hotspot.jdk.Description.Make;
+import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
@@ -123,6 +124,7 @@ public final class Instance implements Runnable {
         instance.exitIfOptionsAreWrong();
       }
       Room.hideAddedHeap();
+      spareOwnClasses();
       if (Make.LISTS_INLINED_ON_REQUEST) {
         // The tripwires will discard all code that does not list what it has inlined.
         Raw.UNSAFE.putByte(
@@ -169,8 +171,9 @@ public final class Instance implements Runnable {
       if (isExamined) {
         Doctor.await(gate);
       }
-      addExitHook();
-      gate.start();
+      if (addExitHook()) {
+        gate.start();
+      }
     }
   }
 
@@ -194,17 +197,34 @@ public final class Instance implements Runnable {
     return true;
   }
 
-  private void addExitHook() {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            Options.maySeed(words)
-                ? ExitHook.create(threads, this, gate)
-                : threads.newThread("exit", this));
+  /** Returns false if the exit has begun, as after an early signal. */
+  private boolean addExitHook() {
+    Thread hook =
+        Options.maySeed(words)
+            ? ExitHook.create(threads, this, gate)
+            : threads.newThread("exit", this);
+    try {
+      Runtime.getRuntime().addShutdownHook(hook);
+      return true;
+    } catch (IllegalStateException tooLate) {
+      return false;
+    }
   }
 
   @SuppressWarnings("unchecked")
   private static void hideOwnClasses() {
     ((Consumer<IntUnaryOperator>) Instance.class.getClassLoader()).accept(VmThread.hiding());
+  }
+
+  /** Tells {@code heap.so} which classes no other agent may retransform. */
+  private static void spareOwnClasses() {
+    long spare = Native.ownFunction("spare_classes");
+    if (spare != 0) {
+      long klassAt = Raw.i4(VmTables.offset("java_lang_Class::_klass_offset"));
+      long loaderAt = VmTables.offset("Klass::_class_loader_data");
+      long loader = Raw.word(Raw.UNSAFE.getLong(Instance.class, klassAt) + loaderAt);
+      Native.call(spare, loader, klassAt, loaderAt);
+    }
   }
 
   /** The gate's thread or the exit's. What they throw goes to {@link OwnThreads}. */

@@ -70,8 +70,10 @@ final class LastHook extends Thread {
     Standstill standstill = new Standstill(own);
     // As in a halt, no other thread can now change the status, or be stopped with this lock.
     synchronized (ClassPath.readStatic(SHUTDOWN, "haltLock")) {
+      // All that is slow comes first, as the service may call an agent until it stands still.
+      ExitDeadline deadline = exit.prepareDeadline();
       Agents.dismiss();
-      ExitDeadline deadline = exit.setDeadline();
+      exit.begin(deadline);
       standstill.keepUntilEndOf(exit);
       exit.hurry();
       deadline.putOff(HALT_SECONDS);

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.vm.ClassNames;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
@@ -33,7 +34,7 @@ final class LaterAgents implements ClassFileTransformer {
     }
     String sign = SIGN.replace('/', '.');
     for (Class<?> type : instrumentation.getAllLoadedClasses()) {
-      if (type.getName().equals(sign)) {
+      if (ClassNames.of(type).equals(sign)) {
         return false;
       }
     }

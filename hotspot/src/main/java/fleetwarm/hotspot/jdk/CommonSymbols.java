@@ -33,6 +33,7 @@ public class CommonSymbols {
   public static final String CI_KLASS_IS_SUBTYPE_OF = "_ZN7ciKlass13is_subtype_ofEPS_";
   public static final String CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI =
       "_ZN8ciMethod33get_declared_method_holder_at_bciEi";
+  public static final String CI_METHOD_HAS_LOOPS = "_ZNK8ciMethod9has_loopsEv";
   public static final String CI_METHOD_VTABLE = "_ZTV8ciMethod";
   public static final String CI_OBJECT_CHECK_CONSTANT_VALUE_CACHE =
       "_ZN8ciObject26check_constant_value_cacheEi9BasicType";
@@ -186,6 +187,7 @@ public class CommonSymbols {
       "_ZN11JvmtiExport19_redefinition_countE";
   public static final String JVMTI_EXPORT_SHOULD_POST_CLASS_FILE_LOAD_HOOK =
       "_ZN11JvmtiExport33_should_post_class_file_load_hookE";
+  public static final String JVMTI_INTERFACE = "jvmti_Interface";
   public static final String JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES =
       "_ZN21JvmtiGetLoadedClasses16getLoadedClassesEP8JvmtiEnvPiPPP7_jclass";
   public static final String JVM_FREE_MEMORY = "JVM_FreeMemory";
@@ -213,6 +215,7 @@ public class CommonSymbols {
   public static final String METHOD_COMPILE_QUEUE_LOCK = "MethodCompileQueue_lock";
   public static final String METHOD_HANDLES_ADD_DEPENDENT_NMETHOD =
       "_ZN13MethodHandles21add_dependent_nmethodEP7oopDescP7nmethod";
+  public static final String METHOD_HAS_NATIVE_FUNCTION = "_ZNK6Method19has_native_functionEv";
   public static final String METHOD_IS_VALID_METHOD = "_ZN6Method15is_valid_methodEPKS_";
   public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
   public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";
@@ -234,6 +237,8 @@ public class CommonSymbols {
   public static final String OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK =
       "_ZN18ObjectSynchronizer25current_thread_holds_lockEP10JavaThread6Handle";
   public static final String OOP_DESC_OBJ_FIELD_ACQUIRE = "_ZNK7oopDesc17obj_field_acquireEi";
+  public static final String OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME =
+      "_ZN11OptoRuntime23deoptimize_caller_frameEP10JavaThread";
   public static final String OPTO_RUNTIME_SLOW_ARRAYCOPY_JAVA =
       "_ZN11OptoRuntime20_slow_arraycopy_JavaE";
   public static final String OS_CREATE_ATTACHED_THREAD =
@@ -324,6 +329,7 @@ public class CommonSymbols {
   public static final String TYPE_PTR_NULL_PTR = "_ZN7TypePtr8NULL_PTRE";
   public static final String UNIVERSE_COLLECTED_HEAP = "_ZN8Universe14_collectedHeapE";
   public static final String UNSAFE_GET_INT = "Unsafe_GetInt";
+  public static final String UNSAFE_GET_LONG = "Unsafe_GetLong";
   public static final String UNSAFE_GET_REFERENCE = "Unsafe_GetReference";
   public static final String UNSAFE_METHODS = "_ZL32jdk_internal_misc_Unsafe_methods";
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";

@@ -7,13 +7,23 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 public final class ToolInterface {
   private static final int GET_ENVIRONMENT = 6;
   private static final int VERSION_1_2 = 0x30010200;
+  private static final int JNI_1_2 = 0x10002;
 
   private ToolInterface() {}
 
   /** Gives a new environment of a {@code JavaVM}, or jumps. */
   public static Word open(Procedure p, Word javaVm, Label failed) {
+    return environment(p, javaVm, VERSION_1_2, failed);
+  }
+
+  /** Gives JNI's environment for the calling thread, or jumps. */
+  public static Word jniOf(Procedure p, Word javaVm, Label failed) {
+    return environment(p, javaVm, JNI_1_2, failed);
+  }
+
+  private static Word environment(Procedure p, Word javaVm, int version, Label failed) {
     Word place = p.buffer(Long.BYTES);
-    Word error = call(p, javaVm, GET_ENVIRONMENT, place, Word.of(VERSION_1_2));
+    Word error = call(p, javaVm, GET_ENVIRONMENT, place, Word.of(version));
     p.jumpUnlessZero(p.low(error, Integer.BYTES), failed);
     return p.load(place, 0);
   }

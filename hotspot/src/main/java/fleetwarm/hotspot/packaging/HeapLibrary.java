@@ -41,7 +41,8 @@ public final class HeapLibrary {
     int hook = heap.library.addHidden(heap.createLargerHeap());
     int widenStacks = new WideStacks(heap.library, heap.symbols).export();
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
-    heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions));
+    int spareClasses = new SparedClasses(heap.library, heap.symbols).export();
+    heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions, spareClasses));
     heap.library.add("fleetwarm_is_cramped", heap.tellIfCramped());
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
@@ -82,12 +83,13 @@ public final class HeapLibrary {
   }
 
   /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */
-  private Procedure onLoad(int hook, int widenStacks, int noteQuestions) {
+  private Procedure onLoad(int hook, int widenStacks, int noteQuestions, int spareClasses) {
     Procedure p = new Procedure();
     Label done = p.label();
     Label heap = p.label();
     symbols.find(p, done);
     p.call(library.address(p, noteQuestions));
+    p.call(library.address(p, spareClasses));
     p.jumpIfZero(p.argument(1), heap);
     p.call(library.address(p, widenStacks));
     p.mark(heap);

@@ -102,6 +102,7 @@ public final class PrivateNames extends Remapper {
     for (MethodNode method : type.methods) {
       method.parameters = null;
       method.localVariables = null;
+      method.visitAttribute(new SyntheticMark());
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof LdcInsnNode load
             && load.cst instanceof String text
@@ -111,6 +112,7 @@ public final class PrivateNames extends Remapper {
           method.instructions.insert(load, unmark(text.length()));
         } else if (instruction instanceof MethodInsnNode call) {
           StandIns.callAsClass(call);
+          StandIns.spareNames(type.name, call, this);
         } else if (instruction instanceof InvokeDynamicInsnNode call
             && call.bsm.getOwner().equals("java/lang/runtime/ObjectMethods")
             && SourceVersion.isIdentifier((String) call.bsmArgs[1])) {

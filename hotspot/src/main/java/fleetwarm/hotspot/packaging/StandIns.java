@@ -3,6 +3,7 @@ package fleetwarm.hotspot.packaging;
 import fleetwarm.hotspot.standin.Flag;
 import fleetwarm.hotspot.standin.Latch;
 import fleetwarm.hotspot.standin.LockedQueue;
+import fleetwarm.hotspot.vm.ClassNames;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
@@ -24,6 +25,10 @@ final class StandIns extends Remapper {
           "java/util/concurrent/CountDownLatch", Latch.class,
           "java/util/concurrent/atomic/AtomicBoolean", Flag.class);
 
+  /** These look at classes that the service may never have asked for their names. */
+  private static final String LOOKS_AT_CLASSES =
+      "fleetwarm/hotspot/(capture|claims|names|secrets|seeder|vm)/.*";
+
   StandIns() {
     super(Opcodes.ASM9);
   }
@@ -39,6 +44,19 @@ final class StandIns extends Remapper {
     if (call.itf && call.owner.equals(Type.getInternalName(LockedQueue.class))) {
       call.setOpcode(Opcodes.INVOKEVIRTUAL);
       call.itf = false;
+    }
+  }
+
+  static void spareNames(String caller, MethodInsnNode call, Remapper names) {
+    String standIn = Type.getInternalName(ClassNames.class);
+    if (call.owner.equals("java/lang/Class")
+        && call.name.equals("getName")
+        && caller.matches(LOOKS_AT_CLASSES)
+        && !caller.equals(standIn)) {
+      call.setOpcode(Opcodes.INVOKESTATIC);
+      call.owner = standIn;
+      call.desc = "(Ljava/lang/Class;)Ljava/lang/String;";
+      call.name = names.mapMethodName(standIn, "of", call.desc);
     }
   }
 

@@ -113,13 +113,16 @@ final class Corrections {
   private void checkAllocations() {
     Procedure p = new Procedure();
     Label call = p.label();
+    Label allocates = p.label();
     Label replace = p.label();
     Word method =
         p.load(p.load(p.argument(0), Unpublished.INTRINSIC_METHOD), Unpublished.CI_SUBJECT);
     Word intrinsic = p.load(method, VmTables.offset("Method::_intrinsic_id"), 2);
-    if (Make.LEAVES_CODE_IF_ALLOCATION_FAILS) {
-      p.jumpIf(intrinsic, Test.EQUAL, idOf(Array.class, "newArray", "Ljava/lang/Class;I"), call);
-    }
+    Word array = idOf(Array.class, "newArray", "Ljava/lang/Class;I");
+    p.jumpIf(intrinsic, Test.EQUAL, array, Make.LEAVES_CODE_IF_ALLOCATION_FAILS ? call : allocates);
+    Word unzeroed =
+        idOf(Raw.UNSAFE.getClass(), "allocateUninitializedArray0", "Ljava/lang/Class;I");
+    p.jumpIf(intrinsic, Test.EQUAL, unzeroed, allocates);
     Word allocation = idOf(Raw.UNSAFE.getClass(), "allocateInstance", "Ljava/lang/Class;");
     p.jumpIf(intrinsic, Test.UNEQUAL, allocation, replace);
     Word node = Kits.argumentIn(p, p.argument(1), 1);
@@ -134,12 +137,31 @@ final class Corrections {
     Word klass = p.load(view, Unpublished.CI_SUBJECT);
     Word layout = p.load(klass, VmTables.offset("Klass::_layout_helper"), 4);
     p.jumpUnlessZero(p.and(layout, VmTables.constant("Klass::_lh_instance_slow_path_bit")), call);
+    p.mark(allocates);
+    p.give(replaceRedoably(p));
     p.mark(replace);
     p.passTo(Libjvm.symbol(Unexported.LIBRARY_INTRINSIC_GENERATE));
     p.mark(call);
     p.give(Word.ZERO);
     Detours.override(
         Unexported.LIBRARY_INTRINSIC_VTABLE, Unexported.LIBRARY_INTRINSIC_GENERATE, p.finish());
+  }
+
+  /**
+   * Notes that the interpreter may make the call again, as C2 itself does for {@code clone}. An
+   * instance's {@code FailedAllocations} go by that.
+   */
+  private static Word replaceRedoably(Procedure p) {
+    Label declined = p.label();
+    Word state = p.argument(1);
+    Word before = p.load(state, Unpublished.STATE_REDOES, 4);
+    p.store(state, Unpublished.STATE_REDOES, Word.ONE, 4);
+    Word next = p.call(Libjvm.symbol(Unexported.LIBRARY_INTRINSIC_GENERATE), p.argument(0), state);
+    p.store(state, Unpublished.STATE_REDOES, before, 4);
+    p.jumpIfZero(next, declined);
+    p.store(next, Unpublished.STATE_REDOES, before, 4);
+    p.mark(declined);
+    return next;
   }
 
   /** Of an intrinsic that returns an object. */

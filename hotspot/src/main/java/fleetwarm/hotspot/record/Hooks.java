@@ -126,6 +126,7 @@ final class Hooks {
     p.store(trace, Trace.HAS_LOOKALIKE, Word.ZERO);
     p.store(trace, Trace.HAS_JOINED_CHAIN, Word.ZERO);
     p.store(trace, Trace.COMPUTES_NANS, Word.ZERO);
+    p.store(trace, Trace.TRIES_VECTORS, Word.ZERO);
     if (Make.LISTS_INLINED_ON_REQUEST) {
       p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
     }

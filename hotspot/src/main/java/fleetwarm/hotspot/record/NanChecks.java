@@ -21,8 +21,15 @@ import java.util.List;
  * Has C2 leave each NaN that it computes to the interpreter. C2 swaps operands, drops a product
  * with 1 and has its own instructions for some methods, all of which can change a NaN's bits. Each
  * test is the graph that C2 builds for {@code x != x}, with a trap.
+ *
+ * <p>A loop with such tests uses no vectors, and can be ten times slower. So a first compile has no
+ * tests in or below a method with a loop. It is never shared, and shows whether they would cost
+ * that.
  */
-final class NanChecks {
+public final class NanChecks {
+  /** A spare bit among a method's flags, below those of {@code Descents}. */
+  private static final int TESTS_ALL = 1 << 24;
+
   private static final int IS_DOUBLE = 1;
   private static final int D2F = 144;
 
@@ -35,6 +42,25 @@ final class NanChecks {
   /** The key is that of each thread's {@link Trace}. */
   NanChecks(Word key) {
     this.key = key;
+  }
+
+  /** Has the method's next compiles test in loops too. */
+  public static void testAllOf(VmMethod method) {
+    method.addFlags(TESTS_ALL);
+  }
+
+  /** Undoes that, since a later profile may lead C2 to vectors. */
+  public static void tryVectorsIn(VmMethod method) {
+    method.removeFlags(TESTS_ALL);
+  }
+
+  /** Only where an instruction calls it, and not through a handle. */
+  public static boolean testsArgumentsOf(VmMethod method) {
+    Class<?> holder = method.holder.mirror();
+    return (holder == Math.class || holder == StrictMath.class)
+        && method.hasIntrinsic()
+        && (method.descriptor().startsWith("(F") || method.descriptor().startsWith("(D"))
+        && METHODS.contains(method.name());
   }
 
   /** Assembles a stand-in for the function that parses one instruction. It tests the result. */
@@ -98,10 +124,9 @@ final class NanChecks {
       for (VmClass type : List.of(vm.classOf(Math.class), vm.classOf(StrictMath.class))) {
         for (int i = 0; i < type.methodCount(); i++) {
           VmMethod method = type.method(i);
-          char kind = method.hasIntrinsic() ? method.descriptor().charAt(1) : 'V';
-          if ((kind == 'F' || kind == 'D') && METHODS.contains(method.name())) {
-            p.jumpIf(
-                intrinsic, Test.EQUAL, Word.of(method.intrinsic()), kind == 'F' ? floats : doubles);
+          if (testsArgumentsOf(method)) {
+            Label kind = method.descriptor().startsWith("(F") ? floats : doubles;
+            p.jumpIf(intrinsic, Test.EQUAL, Word.of(method.intrinsic()), kind);
           }
         }
       }
@@ -117,10 +142,16 @@ final class NanChecks {
     Label tests = p.label();
     Label typed = p.label();
     Label done = p.label();
-    p.jumpIfZero(Kits.hasMissedZero(p, parser), tests);
+    Label metNone = p.label();
     Word trace = p.call(Hooks.GET, key);
     p.jumpIfZero(trace, done);
+    p.jumpIfZero(Kits.hasMissedZero(p, parser), metNone);
     p.store(trace, Trace.COMPUTES_NANS, Word.ONE);
+    p.jump(done);
+
+    p.mark(metNone);
+    jumpUnlessTryingVectors(p, parser, tests);
+    p.store(trace, Trace.TRIES_VECTORS, Word.ONE);
     p.jump(done);
 
     p.mark(tests);
@@ -135,5 +166,22 @@ final class NanChecks {
     Kits.requireZero(
         p, parser, p.call(Libjvm.symbol(Unexported.PHASE_GVN_TRANSFORM), values, order));
     p.mark(done);
+  }
+
+  /** Follows the parser's frames outwards, to the method that is being compiled. */
+  private static void jumpUnlessTryingVectors(Procedure p, Word parser, Label target) {
+    Label outermost = p.label();
+    Word hasLoops = p.variable(Word.ZERO);
+    Word frame = Kits.stateOf(p, parser);
+    Label next = p.here();
+    Word view = p.load(frame, Unpublished.STATE_METHOD);
+    p.set(hasLoops, p.or(hasLoops, p.call(Libjvm.symbol(Unexported.CI_METHOD_HAS_LOOPS), view)));
+    p.set(frame, p.load(frame, Unpublished.STATE_CALLER));
+    p.jumpIfZero(frame, outermost);
+    p.jumpUnlessZero(p.load(frame, Unpublished.STATE_METHOD), next);
+    p.mark(outermost);
+    p.jumpIfZero(p.low(hasLoops, 1), target);
+    Word flags = p.load(p.load(view, Unpublished.CI_SUBJECT), VmMethod.FLAGS, 4);
+    p.jumpUnlessZero(p.and(flags, TESTS_ALL), target);
   }
 }

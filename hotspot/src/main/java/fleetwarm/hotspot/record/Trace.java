@@ -33,11 +33,14 @@ final class Trace {
   /** Not 0 if C2 has replaced a chain of a builder's calls. */
   static final int HAS_JOINED_CHAIN = 136;
 
-  /** Not 0 if the code lacks one of the {@link NanChecks}. */
+  /** Not 0 if the code lacks one of the {@link NanChecks}, as this JVM has met a NaN there. */
   static final int COMPUTES_NANS = 144;
 
+  /** Not 0 if it lacks one so that C2 could use vectors. */
+  static final int TRIES_VECTORS = 152;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
-  static final int REFERENCES = 152;
+  static final int REFERENCES = 160;
 
   static final int ROW = 16;
   static final int MAX_REFERENCES = 1 << 14;

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.List;
 
@@ -12,7 +13,7 @@ import java.util.List;
  */
 final class Debuts {
   /** HotSpot's number for the earliest code that each method was seen with, by its address. */
-  private final LongMap<Integer> numbers = new LongMap<>();
+  private LongMap<Integer> numbers = new LongMap<>();
 
   void note(List<VmMethod> methods) {
     for (VmMethod method : methods) {
@@ -21,6 +22,10 @@ final class Debuts {
         numbers.put(method.address, number);
       }
     }
+  }
+
+  void forgetUnloaded(Vm vm) {
+    numbers = vm.withoutUnloaded(numbers);
   }
 
   /** In a pack. */

@@ -10,6 +10,7 @@ import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.NanChecks;
 import fleetwarm.hotspot.record.Receivers;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
@@ -45,6 +46,14 @@ final class Reader implements Runnable {
   private static final long QUIET_NS = 200_000_000L;
   private static final long REST_NS = 10_000_000_000L;
 
+  /**
+   * A service that keeps redeploying never lets C2 rest, so what is gone is counted now and then.
+   */
+  private static final int COMPILES_BETWEEN_COUNTS = 1000;
+
+  /** With so many compiled methods gone, it is worth a new session to forget their classes. */
+  private static final int MANY_UNLOADED = 1000;
+
   final Heir heir;
   final Testator testator;
   final Queue<Proviso> provisos = new ConcurrentLinkedQueue<>();
@@ -75,6 +84,7 @@ final class Reader implements Runnable {
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final Loaders loaders = new Loaders();
   private final List<Finished> withheld = new ArrayList<>();
+  private int unloaded;
   private volatile boolean finishing;
   private volatile boolean hasHeldC2;
   private volatile boolean hasMoreToCome = true;
@@ -171,6 +181,7 @@ final class Reader implements Runnable {
       long trips = Tripwires.trips();
       boolean wasFinishing = false;
       boolean wasDraining = false;
+      long nextCount = COMPILES_BETWEEN_COUNTS;
       long proxiesNs = System.nanoTime();
       for (long lastNs = proxiesNs; tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
@@ -232,6 +243,10 @@ final class Reader implements Runnable {
               Sweep.keepProxiesApart(session.vm);
               proxiesNs = lastNs;
             }
+            if (compiles.get() >= nextCount && !Marking.isUnderWay()) {
+              nextCount = compiles.get() + COMPILES_BETWEEN_COUNTS;
+              session = withoutUnloaded(session, schedule);
+            }
             busyNs.addAndGet(System.nanoTime() - lastNs);
           } else if (System.nanoTime() - lastNs > REST_NS && session.vm.size() > 0) {
             session = session.rested();
@@ -245,6 +260,16 @@ final class Reader implements Runnable {
     } finally {
       session.vm.release();
     }
+  }
+
+  private Session withoutUnloaded(Session session, Schedule schedule) {
+    unloaded += testator.forgetUnloaded(session.vm);
+    if (unloaded < MANY_UNLOADED) {
+      return session;
+    }
+    schedule.forgetUnloaded(session.vm);
+    unloaded = 0;
+    return session.rested();
   }
 
   /** So that one failed run names all that the operator must add. */
@@ -303,6 +328,7 @@ final class Reader implements Runnable {
         heir.hear(method);
         testator.hear(compilation, entry, isLukewarm);
         refusals.shared(method.toString());
+        NanChecks.tryVectorsIn(method);
       }
     } catch (Refusal refusal) {
       boolean triesAgain = refusal.mended && schedule.compileAgain(compilation);

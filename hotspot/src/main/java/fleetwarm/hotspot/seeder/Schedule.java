@@ -2,6 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.NanChecks;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
 import fleetwarm.hotspot.seeder.Settling.Phase;
@@ -72,6 +73,12 @@ final class Schedule {
     return stage;
   }
 
+  void forgetUnloaded(Vm vm) {
+    recompiles = vm.withoutUnloaded(recompiles);
+    sweep.forgetUnloaded(vm);
+    debuts.forgetUnloaded(vm);
+  }
+
   /** Begins a sweep for which somebody waits, and which takes all the time that it can get. */
   void hurry() {
     beginSweep();
@@ -115,7 +122,7 @@ final class Schedule {
     replacements.askAgain(vm);
   }
 
-  /** Hears of each compile of C2's, and tells whether all its hooks were in. */
+  /** Hears of each compile of C2's, and tells whether it is one to judge for an entry. */
   boolean hear(Compilation compilation) {
     busyNs = System.nanoTime();
     boolean isTraced = compilation.id() > untraced;
@@ -128,6 +135,13 @@ final class Schedule {
       return false;
     } else if (!isTraced) {
       compileAgain(compilation);
+    } else if (compilation.triesVectors()
+        && !compilation.hasVectors()
+        && !compilation.isForLoop()) {
+      // That costs no try, as the next compile cannot come here.
+      NanChecks.testAllOf(compilation.method());
+      replacements.add(compilation.method(), compilation.id());
+      return false;
     }
     return isTraced;
   }

@@ -2,25 +2,19 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Places;
-import fleetwarm.hotspot.fingerprint.Coverage;
 import fleetwarm.hotspot.machine.Symbols;
-import fleetwarm.hotspot.record.LoadedClassFiles;
-import fleetwarm.hotspot.secrets.ClassFiles;
 import fleetwarm.hotspot.secrets.Publicity;
-import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
-import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the reader remembers of classes. It is dropped after a redefinition, and when C2 is idle.
  */
-final class Session implements ClassFiles {
+final class Session {
   final Vm vm;
   final Capturer capturer;
   private final Seeder.Setup setup;
@@ -33,7 +27,7 @@ final class Session implements ClassFiles {
     vm = new Vm(loaders);
     List<String> patterns = new ArrayList<>(setup.publicPatterns());
     patterns.addAll(Probe.publicClasses());
-    publicity = new Publicity(this, patterns);
+    publicity = new Publicity(new LoadedFiles(setup, loaders), patterns);
     capturer = new Capturer(vm, publicity, places);
   }
 
@@ -72,39 +66,5 @@ final class Session implements ClassFiles {
     publicity.provenance().rest();
     Symbols.rest();
     return vm.isStale() ? renewedIfStale() : new Session(this);
-  }
-
-  @Override
-  public byte[] bytesOf(Class<?> type) {
-    return LoadedClassFiles.of(type);
-  }
-
-  @Override
-  public @Nullable Class<?> resolve(Class<?> from, String internalName) {
-    Class<?> type = vm.loaders.of(from).asked(internalName);
-    if (type == null && internalName.startsWith("java/")) {
-      type = vm.loaders.of(Object.class).asked(internalName);
-    }
-    return type != null && isReadable(type) ? type : null;
-  }
-
-  @Override
-  public boolean isReadable(Class<?> type) {
-    return Jdk.link(type);
-  }
-
-  @Override
-  public boolean isArchived(Class<?> type) {
-    return VmClass.isArchived(type) && !type.isHidden() && !VmClass.hasBeenRedefined(type);
-  }
-
-  @Override
-  public List<File> agentJars() {
-    return setup.build().toolJars();
-  }
-
-  @Override
-  public Coverage coverage() {
-    return setup.build().coverage();
   }
 }

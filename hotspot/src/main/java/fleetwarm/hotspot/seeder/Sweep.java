@@ -50,7 +50,7 @@ final class Sweep {
   private static final long COUNT_NS = 500_000_000;
   private static final long PROFILE = VmTables.offset("Method::_method_data");
 
-  private final LongMap<Integer> asked = new LongMap<>();
+  private LongMap<Integer> asked = new LongMap<>();
 
   private final Disuse disuse = new Disuse();
   private long nextCountNs = System.nanoTime();
@@ -155,6 +155,10 @@ final class Sweep {
 
   private static boolean mayCompile(VmMethod method) {
     return method.codeSize() > 0 && !Exclusions.has(method);
+  }
+
+  void forgetUnloaded(Vm vm) {
+    asked = vm.withoutUnloaded(asked);
   }
 
   boolean hasLukewarm() {

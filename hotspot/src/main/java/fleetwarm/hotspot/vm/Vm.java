@@ -55,6 +55,24 @@ public final class Vm {
     return LoadedClasses.all();
   }
 
+  /** Takes a map by the addresses of methods, and gives one without those that are gone. */
+  public <V> LongMap<V> withoutUnloaded(LongMap<V> byMethod) {
+    LongMap<V> kept = new LongMap<>();
+    for (Class<?> type : loadedClasses()) {
+      if (!type.isArray() && !type.isPrimitive() && VmClass.isLinked(type)) {
+        VmClass linked = classOf(type);
+        for (int i = 0; i < linked.methodCount(); i++) {
+          long address = linked.method(i).address;
+          V value = byMethod.get(address);
+          if (value != null) {
+            kept.put(address, value);
+          }
+        }
+      }
+    }
+    return kept;
+  }
+
   /** The method at an address, which something else keeps from being freed during this call. */
   public VmMethod methodAt(long address) {
     return classOf(VmMethod.holderOf(address)).methodAt(address);

@@ -193,6 +193,7 @@ public final class Description {
     public static final int C1_SCOPE_CALLER = 0x8;
     public static final int C1_SCOPE_METHOD = 0x18;
     public static final int MAP_STATE = 0x38;
+    public static final int STATE_REDOES = 0x28;
     public static final int STATE_STACK_START = 0x10;
     public static final int STATE_STACK_DEPTH = 0x20;
     public static final int NODE_INPUTS = 0x8;
@@ -406,6 +407,10 @@ public final class Description {
         "_ZN6Method11unlink_codeEP14CompiledMethod"
             + " _ZN7nmethod16make_not_entrantE"
             + " _ZN7nmethod6unlinkE";
+    public static final String SLOW_OBJECTS = NONE;
+    public static final String SLOW_PRIMITIVES = NONE;
+    public static final String SLOW_UNZEROED = NONE;
+    public static final String SLOW_INSTANCE = NONE;
     public static final String DISPLACEMENT = NONE;
     public static final String CACHED_JDK_CLASS = NONE;
     public static final String CACHED_LAMBDA =

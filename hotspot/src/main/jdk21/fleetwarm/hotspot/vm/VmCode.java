@@ -37,6 +37,15 @@ public final class VmCode {
     return p.add(code, p.load(code, METADATA, 4));
   }
 
+  /** The address of its table with a {@code PcDesc} for each call. */
+  public static Word callsOf(Procedure p, Word code) {
+    return p.add(code, p.load(code, VmTables.offset("nmethod::_scopes_pcs_offset"), 4));
+  }
+
+  public static Word callsEndOf(Procedure p, Word code) {
+    return p.add(code, p.load(code, VmTables.offset("nmethod::_dependencies_offset"), 4));
+  }
+
   public static Word metadataBytesOf(Procedure p, Word code) {
     return p.subtract(
         p.load(code, VmTables.offset("CompiledMethod::_scopes_data_begin")), metadataOf(p, code));

@@ -205,6 +205,7 @@ public final class Description {
     public static final int C1_SCOPE_CALLER = 0x8;
     public static final int C1_SCOPE_METHOD = 0x18;
     public static final int MAP_STATE = 0x38;
+    public static final int STATE_REDOES = 0x28;
     public static final int STATE_STACK_START = 0x10;
     public static final int STATE_STACK_DEPTH = 0x20;
     public static final int NODE_INPUTS = 0x8;
@@ -434,6 +435,17 @@ public final class Description {
             + " _ZN7nmethod16make_not_entrantE"
             + " _ZN7nmethod6unlinkE"
             + " <_ZN7nmethod12do_unloadingE";
+    public static final String SLOW_OBJECTS =
+        "_ZN10oopFactory12new_objArrayEP5KlassiP10JavaThread" + " _ZN11OptoRuntime11new_array_CE";
+    public static final String SLOW_PRIMITIVES =
+        "_ZN10oopFactory13new_typeArrayE9BasicTypeiP10JavaThread"
+            + " _ZN11OptoRuntime11new_array_CE";
+    public static final String SLOW_UNZEROED =
+        "_ZN10oopFactory20new_typeArray_nozeroE9BasicTypeiP10JavaThread"
+            + " _ZN11OptoRuntime18new_array_nozero_CE";
+    public static final String SLOW_INSTANCE =
+        "_ZN13InstanceKlass17allocate_instanceEP10JavaThread"
+            + " _ZN11OptoRuntime14new_instance_CE";
     public static final String DISPLACEMENT =
         Unexported.NMETHOD_MAKE_NOT_ENTRANT + " _ZN5ciEnv15register_method";
     public static final String CACHED_JDK_CLASS =

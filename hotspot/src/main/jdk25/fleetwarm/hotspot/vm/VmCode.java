@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -26,6 +27,15 @@ public final class VmCode {
   /** The size of a compiled method's table of objects. */
   public static Word objectBytesOf(Procedure p, Word code) {
     return p.load(code, Unpublished.CODE_OOPS_SIZE, 2);
+  }
+
+  /** The address of its table with a {@code PcDesc} for each call. */
+  public static Word callsOf(Procedure p, Word code) {
+    return p.add(p.load(code, Header.SCOPES), p.load(code, Header.PCS_OFFSET, 4));
+  }
+
+  public static Word callsEndOf(Procedure p, Word code) {
+    return p.add(p.load(code, Header.SCOPES), p.load(code, Header.SCOPE_DATA_OFFSET, 4));
   }
 
   /** The address of its table of classes and methods. */

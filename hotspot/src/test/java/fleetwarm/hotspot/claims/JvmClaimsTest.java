@@ -44,6 +44,7 @@ class JvmClaimsTest {
           new SameText(ITEMS, DIGEST),
           new SameText(ITEMS, older(-1)),
           new DoubledStacks(),
+          new NoMappedFile(),
           new CpuFeatures(-1, "AVX2"));
 
   private static ClaimedDigest older(long number) {

@@ -94,6 +94,23 @@ class NativeMemoryTest {
     }
   }
 
+  @Test
+  void freeBlocks_tablesOfEarlierStarts_giveTheirMemoryBack() throws IOException {
+    NativeMemory memory = new NativeMemory();
+    Ints inUse = memory.newInts();
+    inUse.set(0, 7);
+    long beforeKb = residentKb();
+
+    for (int start = 0; start < 20; start++) {
+      memory.newInts().set(5_000_000, start);
+      System.gc();
+      memory.freeBlocks();
+    }
+
+    assertThat(residentKb() - beforeKb).as("of 400,000 kB").isLessThan(200_000);
+    assertThat(inUse.get(0)).isEqualTo(7);
+  }
+
   private static long residentKb() throws IOException {
     return Files.readAllLines(Path.of("/proc/self/status")).stream()
         .filter(line -> line.startsWith("VmRSS:"))

@@ -1,0 +1,106 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.jdk.Description.Make;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.machine.Detours;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.VmCode;
+import java.util.List;
+
+/**
+ * C2 makes an allocation of calls such as {@code Arrays.copyOf}, and its {@code OutOfMemoryError}
+ * would lack their frames. So where shared code notes that the interpreter may make such a call
+ * again, the allocation fails unreported, and the frame goes back to the interpreter.
+ */
+final class FailedAllocations {
+  private static final long EXCEPTION = VmTables.offset("ThreadShadow::_pending_exception");
+  private static final int ROW_SHIFT = Integer.numberOfTrailingZeros(VmTables.sizeOf("PcDesc"));
+
+  private FailedAllocations() {}
+
+  static void watch(Detours detours) {
+    if (!Make.CAN_FAIL_UNREPORTED) {
+      return;
+    }
+    long mayRedo = mayRedo();
+    for (String hook : List.of(Hook.SLOW_OBJECTS, Hook.SLOW_PRIMITIVES, Hook.SLOW_UNZEROED)) {
+      detours.redirect(hook, allocating(Detours.callee(hook), 2, mayRedo));
+    }
+    detours.redirect(
+        Hook.SLOW_INSTANCE, allocating(Detours.callee(Hook.SLOW_INSTANCE), 1, mayRedo));
+  }
+
+  private static long allocating(long original, int threadAt, long mayRedo) {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Label done = p.label();
+    Word thread = p.argument(threadAt);
+    p.jumpIfZero(p.call(mayRedo, thread), usual);
+    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
+    Word object = p.call(original, p.argument(0), p.argument(1), p.argument(2));
+    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
+    p.jumpIfZero(p.load(thread, EXCEPTION), done);
+    p.store(thread, EXCEPTION, Word.ZERO);
+    p.call(Libjvm.symbol(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME), thread);
+    p.mark(done);
+    p.give(object);
+    p.mark(usual);
+    p.passTo(original);
+    return p.finish();
+  }
+
+  /** Takes a thread that C2's code has sent into the VM through a stub. */
+  private static long mayRedo() {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Label below = p.label();
+    Label found = p.label();
+    Word at = returnAddress(p, p.argument(0));
+    Word code = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), at);
+    p.jumpIfZero(code, no);
+    p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(Reliances.NAME), no);
+
+    // Its rows for calls are sorted by their offsets. The first is only a sentinel.
+    Word offset = p.subtract(at, VmCode.startOf(p, code));
+    Word rows = VmCode.callsOf(p, code);
+    Word low = p.variable(Word.ONE);
+    Word high = p.shift(p.subtract(VmCode.callsEndOf(p, code), rows), -ROW_SHIFT);
+    Label search = p.here();
+    p.jumpIf(low, Test.NOT_BELOW, high, no);
+    Word middle = p.shift(p.add(low, high), -1);
+    Word row = p.add(rows, p.shift(middle, ROW_SHIFT));
+    Word its = p.load(row, VmTables.offset("PcDesc::_pc_offset"), 4);
+    p.jumpIf(offset, Test.EQUAL, its, found);
+    p.jumpIf(offset, Test.BELOW, its, below);
+    p.set(low, p.add(middle, 1));
+    p.jump(search);
+    p.mark(below);
+    p.set(high, middle);
+    p.jump(search);
+    p.mark(found);
+    // The frame would first need the objects that C2 has removed, and their failure goes
+    // unreported.
+    p.jumpUnlessZero(p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4), no);
+    Word flags = p.load(row, VmTables.offset("PcDesc::_flags"), 4);
+    p.give(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")));
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** That of the stub. Once the frame has been deoptimized, it leads to no call. */
+  private static Word returnAddress(Procedure p, Word thread) {
+    long anchor = VmTables.offset("JavaThread::_anchor");
+    Word stack = p.load(thread, anchor + VmTables.offset("JavaFrameAnchor::_last_Java_sp"));
+    Word stub = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), p.load(stack, -Long.BYTES));
+    return p.load(p.add(stack, p.shift(p.load(stub, Header.FRAME_WORDS, 4), 3)), -Long.BYTES);
+  }
+}
