@@ -1,8 +1,12 @@
+import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.MutableCallSite;
 import java.lang.ref.PhantomReference;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -184,6 +188,37 @@ public class Probes {
 
     static long run(int i) {
       return i * FACTORS.get(1);
+    }
+  }
+
+  static class Bound {
+    static final MethodHandle FACTOR =
+        MethodHandles.insertArguments(MethodHandles.identity(int.class), 0, OTHER ? 5 : 3);
+
+    static int run(int i) throws Throwable {
+      return i * (int) FACTOR.invokeExact();
+    }
+  }
+
+  static class Text {
+    static final String NAME = String.valueOf(new char[] {'a', OTHER ? 'x' : 'b', 'c'});
+
+    static String run(int i) {
+      return NAME;
+    }
+  }
+
+  static class NoMappedFile {
+    static ByteBuffer page = ByteBuffer.allocateDirect(8);
+
+    static int arm(int i) throws IOException {
+      try (FileChannel file = FileChannel.open(Path.of("other/Probes.class"))) {
+        return file.map(FileChannel.MapMode.READ_ONLY, 0, 1).get();
+      }
+    }
+
+    static int run(int i) {
+      return page.getInt(i & 3);
     }
   }
 

@@ -45,12 +45,14 @@ class SafeguardsIT {
   private static final Probe LINKED = new Probe("Linked", "Linked", "it is not linked yet");
   private static final Probe NESTMATES =
       new Probe("Nestmates", "Nestmates", "has not looked for their host");
-  private static final Probe TEXT = new Probe("Joined", "SameText", "it has another text");
+  private static final Probe TEXT = new Probe("Text", "SameText", "it has another text");
   private static final Probe BOXES = new Probe("BoxCache", "", "");
   private static final Probe PRESENT = new Probe("Present", "Present", "");
   private static final Probe FEATURES = new Probe("CpuFeatures", "CpuFeatures", "it lacks");
   private static final Probe STACKS =
       new Probe("DoubledStacks", "DoubledStacks", "started without the launcher");
+  private static final Probe MAPPING =
+      new Probe("NoMappedFile", "NoMappedFile", "has called FileChannel.map");
   private static final Probe IMPLEMENTOR =
       new Probe("SoleImplementor", "unique_implementor", REFUSED);
 
@@ -62,10 +64,7 @@ class SafeguardsIT {
           EXPORTED,
           new Probe("ExactClass", "ExactClass", "it is a Probes$ExactClass$Multiply"),
           new Probe("StaticFinal", "ConstantValue", "FACTOR is 3"),
-          new Probe("RecordField", "ConstantValue", "RATE.factor is 3"),
-          new Probe("Captured", "ConstantValue", "STEP.arg$1 is 3"),
-          new Probe("Boxed", "ConstantValue", "FACTOR.value is 3000"),
-          new Probe("StableElement", "ConstantValue", "FACTORS.elements[1].value is 3000"),
+          new Probe("Bound", "ConstantValue", "FACTOR.argI0 is 3"),
           new Probe("IsNull", "IsNull", "it is not null"),
           new Probe("ArrayLength", "ArrayLength", "TABLE has the length 4"),
           new Probe("Identity", "Identity", "they differ"),
@@ -84,7 +83,13 @@ class SafeguardsIT {
 
   /** Without one of these the answer stays right, but the code gets in or stays in. */
   private static final List<Probe> HARMLESS_HERE =
-      List.of(LINKED, NESTMATES, TEXT, PRESENT, FEATURES, STACKS, IMPLEMENTOR);
+      List.of(LINKED, NESTMATES, TEXT, PRESENT, FEATURES, STACKS, MAPPING, IMPLEMENTOR);
+
+  /** The code loads what these objects hold, and so needs no claim on it. */
+  private static final List<Probe> LOADED =
+      Stream.of("RecordField", "Captured", "Boxed", "StableElement", "Joined")
+          .map(name -> new Probe(name, "", ""))
+          .toList();
 
   private static final List<Probe> ALL = join(CLAIMS, join(DEPENDENCIES, HARMLESS_HERE));
   private static final String EXPORT = "--add-exports=java.base/jdk.internal.util=ALL-UNNAMED";
@@ -107,7 +112,8 @@ class SafeguardsIT {
     stage.box.compile("extra", "public class Extra {}");
     seeded = stage.guest(EXPORT, "-cp", "seeded", "Driver").keepingApart("*$NoFinalizer::<init>");
     Map<String, String> callers = new LinkedHashMap<>();
-    join(ALL, List.of(BOXES)).forEach(probe -> callers.put(probe.compiled(), probe.run()));
+    join(ALL, join(LOADED, List.of(BOXES)))
+        .forEach(probe -> callers.put(probe.compiled(), probe.run()));
     Jvm seeder = seeded.withOptions("--public", "Probes*").seeder();
     seeder.awaitPublished(callers);
     assertThat(seeder.end().status()).isZero();
@@ -150,7 +156,7 @@ class SafeguardsIT {
   @Execution(CONCURRENT)
   void sameAsTheSeeder_runsEveryEntry() throws Exception {
     Jvm instance = seeded.instance();
-    for (Probe probe : join(ALL, List.of(BOXES))) {
+    for (Probe probe : join(ALL, join(LOADED, List.of(BOXES)))) {
       warm(instance, probe);
       instance.call(probe.run(), 1000);
       assertThat(instance.runsCachedCode(probe.compiled())).as(probe.name).isTrue();
@@ -262,6 +268,31 @@ class SafeguardsIT {
     dropped.awaitCachedCode(STACKS.run());
   }
 
+  /** The cases on mapped files in faults/claims show the wrong answer. */
+  @Test
+  @Execution(CONCURRENT)
+  void noMappedFile_keptAndDropped() throws Exception {
+    Jvm kept = honest.instance();
+    Jvm dropped = forged.instance();
+    spring(kept, MAPPING);
+    spring(dropped, MAPPING);
+
+    kept.awaitExplanation(MAPPING.run(), MAPPING.objection);
+    assertThat(kept.runsCachedCode(MAPPING.run())).isFalse();
+    dropped.awaitCachedCode(MAPPING.run());
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void publicObjects_withOtherContents_runTheCodeAndAnswerAsPlainJava() throws Exception {
+    Jvm instance = honest.instance();
+    for (Probe probe : LOADED) {
+      warm(instance, probe);
+      spring(instance, probe);
+    }
+    honest.assertSameAsPlain(instance);
+  }
+
   private static Guest other(String classPath) {
     return stage
         .guest("-Djava.lang.Integer.IntegerCache.high=2000", "-cp", classPath, "Driver")
@@ -274,7 +305,7 @@ class SafeguardsIT {
   }
 
   private static String spring(Jvm jvm, Probe probe) throws Exception {
-    if (List.of(INITIALIZED, EXPORTED, IMPLEMENTOR).contains(probe)
+    if (List.of(INITIALIZED, EXPORTED, MAPPING, IMPLEMENTOR).contains(probe)
         || DEPENDENCIES.contains(probe)) {
       jvm.call("Probes$" + probe.name + ".arm", 1);
     }
