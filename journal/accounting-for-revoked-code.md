@@ -19,9 +19,23 @@ A count says nothing to a client that has heard none before. Refusing its outbox
 
 Sums of censuses cannot tell one instance that moves from one that ends while another starts. A new field in each poll would miss the old instances, which matter most. But every client draws the start of its nonces once, so that is its id.
 
-No instance says goodbye when it is killed. One that hung up before the command began has ended, if it asks no node within 3 s, which is about twice a client's longest pause. One that was there after the command began must confirm, or the command fails. So an instance that ends in that moment costs a second run.
+No instance says goodbye when it is killed. One that hung up before the command began has ended, if it asks no node within 3 s, which is about twice a client's longest pause. One that was there after the command began must confirm, or the command fails. So an instance of 5a990681 that ends in that moment costs a second run.
 
 A goodbye at each exit was considered. Every killed pod would then fail the command, and so would every instance of an earlier release. The kernel does close a killed process's connection, while a frozen or cut-off instance leaves that to the node. So [only those count as lost](bugs/revoke-forgets-a-silent-instance.md).
+
+## Seeing an instance end
+
+That rule still took a connection that a proxy or the instance itself had closed for an end. Now an instance counts until it is seen to end.
+
+| Option | Verdict |
+| --- | --- |
+| An instance drops its code once it is out of touch for a while | Each outage of the cache would make the fleet cold. Not built. |
+| Only a goodbye counts | Each killed process would fail the command. Not built. |
+| A reset from the instance's own port counts, and behind a proxy a goodbye | Chosen. |
+
+Sockets have no linger time, so the kernel resets them when the process dies. A client that runs on ends its connection in order first. My first try did that with every connection. Then each node that had lost a race kept the instance as lost, and only the node that saw its end knew better. With that node dead, two old cases counted an instance too many. Now only the last connection ends in order.
+
+No node can tell a dead host from one that is cut off. So the operator says that, with `--ended`, and the command still gives such an instance 3 s to answer.
 
 ## A lost majority
 
@@ -33,7 +47,7 @@ The missing member may have counted the votes, so the others cannot call the ret
 
 ## What it does not do
 
-- An instance whose connection was closed from its own side, as by a proxy or for a full heap, looks like one that has ended. One that is silent for an hour, or while its node restarts, is forgotten. Each drops the code when it is back.
+- An instance of 5a990681 whose connection was closed from its own side looks like one that has ended. So does any whose reset a firewall has forged. One that is silent for an hour, or while its node restarts, is forgotten. Each drops the code when it is back.
 - Instances of 5a990681 cannot read the count, so one that misses the whole revocation keeps the code. If it never had a pack, its outbox follows the purge.
 - A member that counted the votes alone says that the build is not revoked, until it has read a voter's log. It has none of the old code.
 - A start that no `--fetch` precedes uses a revoked AOT cache. It would have to wait for a node before the JVM exists.

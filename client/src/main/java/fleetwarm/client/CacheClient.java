@@ -369,6 +369,23 @@ public final class CacheClient implements AutoCloseable {
     return desk.inbox.purges();
   }
 
+  /** By which the nodes know this client, or 0 if it has asked none. */
+  public long id() {
+    Session open = session;
+    return open == null ? desk.formerId : open.network.id;
+  }
+
+  /**
+   * For a process that will keep its shared code after {@link #close}. {@code revoke} then counts
+   * it as out of touch, and not as ended.
+   */
+  public void keepCodeAfterClose() {
+    Session open = session;
+    if (open != null) {
+      open.network.presence.runOn();
+    }
+  }
+
   public Counters counters() {
     return desk.meters.snapshot();
   }
@@ -451,6 +468,7 @@ public final class CacheClient implements AutoCloseable {
       }
       Session open = session;
       if (open != null) {
+        open.network.presence.end();
         open.follower.close();
         open.variants.close();
         open.publisher.flush(startNs, allowanceNs);
@@ -508,6 +526,7 @@ public final class CacheClient implements AutoCloseable {
     desk.outbox.shut(State.ABANDONED);
     Session open = session;
     if (open != null) {
+      open.network.presence.end();
       open.follower.close();
       open.publisher.finishUp();
       open.network.close();

@@ -258,7 +258,7 @@ final class Call implements Runnable {
     boolean before = aborted;
     aborted = true;
     if (socket != null) {
-      socket.close();
+      link.network.presence.hangUp(socket);
     }
     return before;
   }
@@ -360,6 +360,7 @@ final class Call implements Runnable {
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
         link.answered(link.network.meters.nowNs() - sentNs);
+        link.network.presence.note(this, current);
         frames = new Frames(current);
         readAnswerUnlessLarge();
         return;
@@ -482,11 +483,11 @@ final class Call implements Runnable {
 
   private synchronized Socket own(Socket next) throws IOException {
     if (socket != null && !socket.equals(next)) {
-      socket.close();
+      link.network.presence.hangUp(socket);
     }
     socket = next;
     if (aborted) {
-      next.close();
+      link.network.presence.hangUp(next);
       throw new IOException("the call was given up");
     }
     return next;
@@ -498,7 +499,7 @@ final class Call implements Runnable {
 
   private void closeConnection() {
     if (connection != null) {
-      connection.socket().close();
+      link.network.presence.hangUp(connection.socket());
       connection = null;
     }
   }

@@ -16,6 +16,9 @@ final class Desk {
   /** Whether the receiver is a {@link Keeper}. */
   final boolean lends;
 
+  /** See {@link Keeper#formerId}. */
+  final long formerId;
+
   final Meters meters;
   final Catalog catalog;
   final Warmth warmth;
@@ -42,6 +45,7 @@ final class Desk {
       this.budgetBytes = budgetBytes;
       catalog = new Catalog();
     }
+    formerId = receiver instanceof Keeper keeper ? keeper.formerId() : 0;
     lends = receiver instanceof Keeper;
     outbox = new Outbox(meters, publisherId, budgetBytes);
     reports = new Reports();

@@ -45,6 +45,21 @@ public final class JdkSockets extends Sockets {
     public void connect(String literal, int port, int timeoutMs) throws IOException {
       socket.connect(new InetSocketAddress(literal, port), timeoutMs);
       socket.setTcpNoDelay(true);
+      socket.setSoLinger(true, 0);
+    }
+
+    @Override
+    public String origin() {
+      return socket.getLocalAddress().getHostAddress() + " " + socket.getLocalPort();
+    }
+
+    @Override
+    public void endOutput() {
+      try {
+        socket.shutdownOutput();
+      } catch (IOException notConnected) {
+        // Then there is nobody to tell.
+      }
     }
 
     @Override
@@ -65,8 +80,8 @@ public final class JdkSockets extends Sockets {
 
     @Override
     public void close() {
-      try (socket) {
-        socket.setSoLinger(true, 0);
+      try {
+        socket.close();
       } catch (IOException alreadyClosed) {
         // Closed is all that was wanted.
       }
@@ -101,6 +116,14 @@ public final class JdkSockets extends Sockets {
       socket.receive(packet);
       return packet.getLength();
     }
+
+    @Override
+    public String origin() {
+      return socket.getLocalAddress().getHostAddress() + " " + socket.getLocalPort();
+    }
+
+    @Override
+    public void endOutput() {}
 
     @Override
     public boolean hasInput() {

@@ -18,6 +18,11 @@ public interface Keeper extends Receiver {
     return PurgeCount.UNKNOWN;
   }
 
+  /** Likewise that one's {@link CacheClient#id}, so that the nodes count one instance. */
+  default long formerId() {
+    return 0;
+  }
+
   /** The revocation that it has been told of, or is told of next, was ended by a purge. */
   default void purged() {}
 }

@@ -19,6 +19,10 @@ final class Network {
   final Approach approach;
   final Bearings bearings;
   final Directory directory;
+  final Presence presence = new Presence(this);
+
+  /** By which the nodes know this client, or 0 until it has one. */
+  volatile long id;
 
   private final FleetKey key;
   private final List<Link> all = new CopyOnWriteArrayList<>();
@@ -61,7 +65,8 @@ final class Network {
   /** Made on first use, which is never on the caller's thread: ciphers are slow to set up. */
   synchronized Sealer sealer() {
     if (sealer == null) {
-      sealer = new Sealer(key);
+      sealer = id == 0 ? new Sealer(key) : new Sealer(key, id);
+      id = sealer.caller();
     }
     return sealer;
   }
@@ -117,10 +122,12 @@ final class Network {
   }
 
   void close() {
+    presence.end();
     closed = true;
-    resolver.close();
     for (Link link : all) {
       link.close();
     }
+    presence.awaitEnd();
+    resolver.close();
   }
 }

@@ -11,6 +11,7 @@ final class Session {
   Session(CacheClient.Config config, Desk desk, Resolver resolver) {
     this.config = config;
     network = new Network(config, resolver, desk.meters);
+    network.id = desk.formerId;
     publisher = new Publisher(config, network, desk);
     variants = new VariantFetcher(config, network, desk);
     follower = new Follower(config, network, desk);

@@ -27,9 +27,12 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
     CONNECTED,
     /** The instance has only just closed it, and may ask again. */
     HUNG_UP,
-    /** It has closed it and stayed away, as when its process has ended. */
+    /**
+     * It has ended, or moved to another node. For a client that names no host, that is only a
+     * guess.
+     */
     GONE,
-    /** The node has closed it, as the instance was silent. It may be frozen or cut off. */
+    /** It is closed, but the instance may run on: frozen, cut off or out of heap. */
     LOST
   }
 
@@ -40,9 +43,10 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
    * @param silentMs how long ago that was
    * @param mayKeepCode whether it may be a KeyedCache of 5a990681, which reports drops that it has
    *     not made
+   * @param host its own address, or empty if it is of a release that names none
    */
   public record Instance(
-      long id, String state, long silentMs, Contact contact, boolean mayKeepCode) {}
+      long id, String state, long silentMs, Contact contact, boolean mayKeepCode, String host) {}
 
   static Roll read(ByteReader in) {
     Roll roll =
@@ -55,7 +59,8 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
               Phrase.of(in.string()),
               in.natural(),
               contacts[in.below(contacts.length)],
-              Fields.readFlag(in)));
+              Fields.readFlag(in),
+              Phrase.of(in.string())));
     }
     return roll;
   }
@@ -69,6 +74,7 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
     for (Instance each : instances) {
       out.unsigned(each.id()).string(each.state()).unsigned(each.silentMs());
       Fields.writeFlag(out.unsigned(each.contact().ordinal()), each.mayKeepCode());
+      out.string(each.host());
     }
   }
 }

@@ -48,6 +48,12 @@ public final class Sealer {
     this(fleetKey, Crypto.current().random(NONCE_BYTES - Long.BYTES));
   }
 
+  /** One that the nodes take for the earlier one. The rest of its salt is new. */
+  public Sealer(FleetKey fleetKey, long caller) {
+    this(fleetKey);
+    ByteBuffer.wrap(salt).putLong(caller);
+  }
+
   private Sealer(FleetKey fleetKey, byte[] salt) {
     this.fleetKey = fleetKey;
     this.salt = salt;
@@ -58,6 +64,11 @@ public final class Sealer {
       keys[i] = new Xaes(secrets.get(i).bytes());
       keyIds[i] = keys[i].id();
     }
+  }
+
+  /** See {@link Incoming#caller}. */
+  public long caller() {
+    return ByteBuffer.wrap(salt).getLong();
   }
 
   /** Only for segments, whose nonces are digests and need no salt. */

@@ -28,6 +28,8 @@ public final class ClientTransport implements Transport {
 
   private volatile boolean wasPurged;
   private volatile PurgeCount earlierPurges = PurgeCount.UNKNOWN;
+  private volatile long formerId;
+  private volatile boolean keepsCode;
   private volatile boolean isHushed;
   private volatile boolean savesOnlyToExit;
   private volatile boolean expectsEntries = true;
@@ -103,6 +105,19 @@ public final class ClientTransport implements Transport {
   public void succeed(ClientTransport earlier) {
     earlierPurges = earlier.purges();
     owesDrop = earlier.owesDrop;
+    formerId = earlier.keepsCode ? earlier.id() : 0;
+  }
+
+  /** See {@link CacheClient#keepCodeAfterClose}. It takes no heap. */
+  public synchronized void keepCodeAfterClose() {
+    keepsCode |= !closed;
+    if (client != null) {
+      client.keepCodeAfterClose();
+    }
+  }
+
+  private synchronized long id() {
+    return client == null ? formerId : client.id();
   }
 
   private synchronized PurgeCount purges() {
@@ -269,6 +284,11 @@ public final class ClientTransport implements Transport {
     @Override
     public PurgeCount knownPurges() {
       return earlierPurges;
+    }
+
+    @Override
+    public long formerId() {
+      return formerId;
     }
 
     @Override

@@ -53,6 +53,8 @@ public final class KeyedCache<V> implements AutoCloseable {
   /** How often the cache's values have been dropped. The machine's lock guards it. */
   private int drops;
 
+  private volatile boolean closed;
+
   /**
    * Starts to fetch, and returns at once.
    *
@@ -90,7 +92,7 @@ public final class KeyedCache<V> implements AutoCloseable {
   public <E extends Exception> V get(String key, Compiler<E> compiler) throws E {
     while (true) {
       Item item = items.computeIfAbsent(key, Item::new);
-      V value = item.value;
+      V value = item.current();
       if (value != null) {
         return value;
       }
@@ -125,9 +127,13 @@ public final class KeyedCache<V> implements AutoCloseable {
     return sharing.save(timeoutMs);
   }
 
-  /** Saves what it can, within the client's deadlines. */
+  /**
+   * Saves what it can, within the client's deadlines. No revocation would be heard from now on, so
+   * the cache's values go.
+   */
   @Override
   public void close() {
+    closed = true;
     sharing.close();
   }
 
@@ -193,22 +199,26 @@ public final class KeyedCache<V> implements AutoCloseable {
 
     private volatile @Nullable V value;
 
-    /** Of the value. The machine's lock guards it. */
-    private boolean isFromCache;
+    /** Of the value. */
+    private volatile boolean isFromCache;
 
     Item(String key) {
       boolean plain = key.length() <= NAME_CHARS && key.chars().allMatch(c -> c >= ' ' && c <= '~');
       name = plain ? "=" + key : "#" + Hash.of(charsOf(key));
     }
 
+    @Nullable V current() {
+      return closed && isFromCache ? null : value;
+    }
+
     /** The caller holds its lock. */
     <E extends Exception> V make(Compiler<E> compiler) throws E {
-      V made = value;
+      V made = current();
       if (made != null) {
         return made;
       }
       // A name is numbered for good, so a key that the cache lacks is wanted only once it compiles.
-      if (isCached()) {
+      if (!closed && isCached()) {
         int dropsBefore = onMachine(locked -> drops);
         V loaded = loadCached(onMachine(locked -> slot()));
         if (loaded != null && onMachine(locked -> keepCached(loaded, dropsBefore))) {
@@ -220,6 +230,7 @@ public final class KeyedCache<V> implements AutoCloseable {
       onMachine(locked -> submit(slot(), compiled));
       bytes = null;
       value = made;
+      isFromCache = false;
       return made;
     }
 

@@ -5,7 +5,6 @@ import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.sharing.ClientTransport;
-import fleetwarm.sharing.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ final class Comeback {
   private final Monitor monitor;
   private final OverheadLimit limit;
   private final NativeMemory memory = new NativeMemory();
-  private @Nullable Transport started;
+  private @Nullable ClientTransport started;
   private boolean mayHaveCode;
 
   Comeback(Instance instance, Monitor monitor) {
@@ -63,6 +62,9 @@ final class Comeback {
         if (options.seed) {
           throw e;
         }
+      }
+      if (started != null) {
+        started.keepCodeAfterClose();
       }
       monitor.stopped();
       if (!instance.room.await(waitNs) || !clearAway(/* wasFull= */ true)) {
@@ -109,15 +111,7 @@ final class Comeback {
       Work work = new Work(instance, options, build, transport, memory, volunteer);
       started = transport;
       mayHaveCode = !options.seed;
-      CachedJars aot = instance.aotCache;
-      AotWatch watch = aot == null ? null : AotWatch.begin(aot, options.cache, instance.log);
-      try {
-        work.run(monitor, limit);
-      } finally {
-        if (watch != null) {
-          watch.close();
-        }
-      }
+      work.run(monitor, limit);
     } while (!instance.exiting
         && !options.seed
         && (volunteer == null || !volunteer.isChosen())

@@ -66,7 +66,9 @@ public final class Instance implements Runnable {
   final Room room = new Room(this);
 
   /** Of the AOT cache that the JVM has started from. */
-  @Nullable CachedJars aotCache;
+  private @Nullable CachedJars aotCache;
+
+  private volatile @Nullable AotWatch aotWatch;
 
   private final String words;
   private final File engine;
@@ -283,6 +285,10 @@ public final class Instance implements Runnable {
     UnsupportedJvm obstacle = VmSettings.obstacle();
     if (obstacle != null) {
       runPlain(obstacle);
+      if (sharing && aotCache != null) {
+        Wire.useCrypto(instrumentation);
+        watchAotCache(options);
+      }
       return;
     }
     OwnRequests.filter(threads);
@@ -297,7 +303,15 @@ public final class Instance implements Runnable {
       countPlainStart(PlainStart.NO_KEY);
     }
     if (sharing) {
+      watchAotCache(options);
       new Comeback(this, monitor).share(options, build);
+    }
+  }
+
+  /** Until the exit, whatever becomes of the sharing. */
+  private void watchAotCache(Options options) {
+    if (aotCache != null && !exiting) {
+      aotWatch = AotWatch.begin(aotCache, options.cache, log);
     }
   }
 
@@ -405,6 +419,10 @@ public final class Instance implements Runnable {
     }
     wake();
     long startNs = System.nanoTime();
+    AotWatch watch = aotWatch;
+    if (watch != null) {
+      watch.close();
+    }
     while (gate.isAlive() && waitsOn((System.nanoTime() - startNs) / 1_000_000)) {
       gate.join(EXIT_CHECK_MS);
     }

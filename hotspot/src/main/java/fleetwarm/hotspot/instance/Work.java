@@ -102,6 +102,9 @@ final class Work implements Monitor.Source {
       }
     } catch (OutOfMemoryError e) {
       limit.lift(); // Closing fails several times more.
+      if (!seeds) {
+        transport.keepCodeAfterClose();
+      }
       throw e;
     } finally {
       role.close();

@@ -21,6 +21,8 @@ final class Descriptor {
   /** {@code SOCK_NONBLOCK | SOCK_CLOEXEC}. */
   static final int FLAGS = 0x80800;
 
+  private static final int SHUT_RD = 0;
+  private static final int SHUT_WR = 1;
   private static final int SHUT_RDWR = 2;
   private static final int POLL_FD_BYTES = 8;
 
@@ -31,6 +33,7 @@ final class Descriptor {
 
   private boolean entered;
   private boolean closed;
+  private volatile boolean awaitsRoom;
 
   private Descriptor(int number, long buffer) {
     this.number = number;
@@ -71,9 +74,16 @@ final class Descriptor {
     }
   }
 
+  synchronized void endOutput() {
+    if (!closed) {
+      Linux.call(Linux.SHUTDOWN, number, SHUT_WR, 0);
+    }
+  }
+
   synchronized void close() {
     if (!closed && entered) {
-      Linux.call(Linux.SHUTDOWN, number, SHUT_RDWR, 0); // Ends the wait.
+      // Ends the wait, and if it can, leaves the peer to hear only of the reset.
+      Linux.call(Linux.SHUTDOWN, number, awaitsRoom ? SHUT_RDWR : SHUT_RD, 0);
     } else if (!closed) {
       release(number, buffer);
     }
@@ -99,6 +109,7 @@ final class Descriptor {
    */
   boolean await(int event, long sinceNs, int timeoutMs) throws IOException {
     long waitedMs = (System.nanoTime() - sinceNs) / 1_000_000;
+    awaitsRoom = event == WRITABLE;
     long pollFd = buffer + BUFFER_BYTES;
     UNSAFE.putLong(pollFd, (long) event << Integer.SIZE | number);
     checkOpen();

@@ -17,6 +17,7 @@ final class SystemSocket implements Socket {
   private static final int SO_LINGER = 13;
   private static final int SOL_TCP = 6;
   private static final int TCP_NODELAY = 1;
+  private static final int ADDRESS_BYTES = 28;
   private static final int MSG_PEEK = 2;
   private static final int MSG_NOSIGNAL = 0x4000;
 
@@ -117,6 +118,28 @@ final class SystemSocket implements Socket {
 
   private static long receive(Descriptor socket, int length, int flags) {
     return Linux.call(Linux.RECVFROM, socket.number, socket.buffer, length, flags, 0);
+  }
+
+  @Override
+  public String origin() throws IOException {
+    byte[] address = new byte[ADDRESS_BYTES];
+    Descriptor socket = enter();
+    try {
+      long size = socket.buffer + ADDRESS_BYTES;
+      UNSAFE.putInt(size, ADDRESS_BYTES);
+      Linux.check(Linux.call(Linux.GETSOCKNAME, socket.number, socket.buffer, size));
+      Raw.read(socket.buffer, address, 0, address.length);
+    } finally {
+      socket.leave();
+    }
+    return SocketAddresses.inWords(address);
+  }
+
+  @Override
+  public synchronized void endOutput() {
+    if (descriptor != null) {
+      descriptor.endOutput();
+    }
   }
 
   @Override

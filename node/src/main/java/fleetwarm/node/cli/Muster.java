@@ -7,6 +7,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Roll;
 import fleetwarm.protocol.Roll.Contact;
+import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,26 +30,42 @@ final class Muster {
   private static final String HUNG_UP = "has hung up, so it has ended or lost touch";
 
   private static final String LOST =
-      "has fallen silent within the last hour, so it is frozen, cut off or on a dead host";
+      "has fallen silent within the last hour, and was not seen to end";
   private static final String MAY_KEEP =
       "may embed release 5a990681, whose KeyedCache confirms a drop but keeps the code";
 
-  private record Word(String state, long atMs, boolean hasDropped, Contact contact) {}
+  private record Word(String state, long atMs, boolean hasDropped, Contact contact, String host) {}
 
   private final Map<Long, Word> lastWords = new HashMap<>();
+  private final Set<Long> heardInRound = new HashSet<>();
   private final Set<Long> alive = new HashSet<>();
   private final Set<Long> listed = new HashSet<>();
   private final Set<String> gaps = new TreeSet<>();
+  private final Set<Long> saidGoodbye = new HashSet<>();
+  private final Set<String> endedHosts;
   private boolean isYoung;
+  private long nowMs;
+
+  /** Takes the addresses at which, by the operator's word, all silent instances have ended. */
+  Muster(List<String> endedHosts) {
+    this.endedHosts = endedHosts.stream().map(Muster::canonical).collect(Collectors.toSet());
+  }
+
+  private static String canonical(String host) {
+    byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+    return address == null ? host : NetUtil.bytesToIpAddress(address);
+  }
 
   void beginRound() {
     listed.clear();
+    heardInRound.clear();
     gaps.clear();
     isYoung = false;
   }
 
   /** Takes all rolls of a build in this round. The build is as it was before the start. */
   void take(NodeStatus.Build build, List<Roll> rolls, List<String> problems, long askedAtMs) {
+    nowMs = askedAtMs;
     for (Roll roll : rolls) {
       roll.instances().forEach(each -> hear(each, askedAtMs, build.notes()));
     }
@@ -80,10 +97,17 @@ final class Muster {
     String state = stateOf(instance, notes);
     // A word from before a new revocation is about one that has been lifted.
     boolean hasDropped = state.equals(Census.REVOKED) && (notes.revoked() || atMs >= 0);
+    // Each round dates the same word a little differently, so only the words of one round compete.
+    if (heardInRound.add(instance.id())) {
+      lastWords.remove(instance.id());
+    }
     lastWords.merge(
         instance.id(),
-        new Word(state, atMs, hasDropped, instance.contact()),
+        new Word(state, atMs, hasDropped, instance.contact(), canonical(instance.host())),
         (one, other) -> one.atMs() > other.atMs() ? one : other);
+    if (state.equals(Census.ENDING)) {
+      saidGoodbye.add(instance.id());
+    }
     if (instance.contact() == Contact.CONNECTED || instance.contact() == Contact.HUNG_UP) {
       listed.add(instance.id());
     }
@@ -103,7 +127,25 @@ final class Muster {
   }
 
   private Stream<Long> counted() {
-    return lastWords.keySet().stream().filter(id -> alive.contains(id) || isLost(id));
+    return lastWords.keySet().stream()
+        .filter(id -> alive.contains(id) || isLost(id))
+        .filter(id -> hasDropped(id) || !(hasEnded(id) || isWrittenOff(id)));
+  }
+
+  private boolean hasEnded(long id) {
+    return saidGoodbye.contains(id)
+        || (wordOf(id).contact() == Contact.GONE
+            && !wordOf(id).host().isEmpty()
+            && !listed.contains(id)
+            && gaps.isEmpty());
+  }
+
+  private boolean isWrittenOff(long id) {
+    return isSilent(id) && endedHosts.contains(wordOf(id).host());
+  }
+
+  private boolean isSilent(long id) {
+    return wordOf(id).atMs() < 0 && !hasDropped(id);
   }
 
   /** One that had dropped its code gets none without another poll. */
@@ -115,10 +157,11 @@ final class Muster {
     return counted().count();
   }
 
-  /** How many closed their connections before the start, and so are taken to have ended. */
+  /** How many of an earlier release hung up before the start, and so are taken to have ended. */
   long gone() {
     return lastWords.entrySet().stream()
         .filter(each -> !alive.contains(each.getKey()) && !isLost(each.getKey()))
+        .filter(each -> each.getValue().host().isEmpty())
         .filter(each -> !each.getValue().state().equals(Census.REVOKED))
         .count();
   }
@@ -137,7 +180,14 @@ final class Muster {
 
   /** Whether a few seconds will tell if there are more instances than it has counted. */
   boolean expectsReturns() {
-    return isYoung || listed.stream().anyMatch(id -> !alive.contains(id) && !hasDropped(id));
+    return isYoung || listed.stream().anyMatch(this::mayReturn);
+  }
+
+  /** The operator may be wrong, so one that is written off gets its time to speak too. */
+  private boolean mayReturn(long id) {
+    return !hasDropped(id)
+        && !saidGoodbye.contains(id)
+        && (!alive.contains(id) || (isWrittenOff(id) && nowMs < Roll.RETURN_MS));
   }
 
   /** Why it is not known that no instance runs the code; empty if it is. */
@@ -148,6 +198,19 @@ final class Muster {
           "these instances have not confirmed it: "
               + unconfirmed()
               + "; restart those that hang or are of an earlier release");
+    }
+    List<String> hosts =
+        counted()
+            .filter(this::isSilent)
+            .map(id -> wordOf(id).host())
+            .filter(host -> !host.isEmpty())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!hosts.isEmpty()) {
+      doubts.add(
+          "if you know that the silent ones have ended, as on a dead host, add --ended "
+              + String.join(",", hosts));
     }
     if (!gaps.isEmpty()) {
       doubts.add("not every member could count its instances (" + String.join("; ", gaps) + ")");

@@ -7,6 +7,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Roll;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -66,6 +67,14 @@ final class RevokeCommand implements Callable<Integer> {
       description = "How long to wait for the instances. Default: 10s.")
   Duration timeout = Duration.ofSeconds(10);
 
+  @Option(
+      names = "--ended",
+      paramLabel = "ADDRESS",
+      split = ",",
+      description =
+          "The IP addresses at which you know all silent instances to have ended, as on a dead host. One that still answers counts all the same.")
+  List<String> ended = new ArrayList<>();
+
   @Spec @Nullable CommandSpec spec;
 
   @Override
@@ -73,6 +82,15 @@ final class RevokeCommand implements Callable<Integer> {
     CommandLine command = Objects.requireNonNull(spec).commandLine();
     if (purge && !lift) {
       throw new ParameterException(command, "--purge goes with --lift");
+    }
+    if (lift && !ended.isEmpty()) {
+      throw new ParameterException(command, "--ended does not go with --lift");
+    }
+    for (String host : ended) {
+      if (NetUtil.createByteArrayFromIpAddressString(host) == null) {
+        throw new ParameterException(
+            command, "--ended takes IP addresses, and '" + host + "' is none");
+      }
     }
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
@@ -109,7 +127,7 @@ final class RevokeCommand implements Callable<Integer> {
   private void revoke(CacheAdmin admin, Survey survey, List<Build> builds, PrintWriter out)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
-    Muster muster = new Muster();
+    Muster muster = new Muster(ended);
     count(admin, survey.answering(), builds, muster, startNs);
     for (Build build : builds) {
       admin.revoke(build);
@@ -128,7 +146,7 @@ final class RevokeCommand implements Callable<Integer> {
             < Math.max(timeout.toMillis(), muster.expectsReturns() ? RETURNS_MS : 0));
     if (muster.gone() > 0) {
       out.printf(
-          "not counted: %d that hung up within the last hour; any of those that is only cut off or out of heap keeps the code until it is back%n",
+          "not counted: %d of an earlier release that hung up within the last hour; any of those that is only cut off or out of heap keeps the code until it is back%n",
           muster.gone());
     }
     out.printf(

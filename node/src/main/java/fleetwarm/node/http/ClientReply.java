@@ -24,6 +24,7 @@ final class ClientReply implements Reply {
   private final Incoming incoming;
   private final boolean isRelayed;
   private final Responder responder;
+  private final String host;
   private final Metrics metrics;
   private final Metrics.Timer timer;
 
@@ -31,6 +32,7 @@ final class ClientReply implements Reply {
     this.isRelayed = isRelayed;
     this.incoming = incoming;
     this.responder = responder;
+    host = responder.host();
     this.metrics = metrics;
     timer = metrics.start(incoming.request());
   }
@@ -63,6 +65,16 @@ final class ClientReply implements Reply {
   @Override
   public boolean hasTimedOut() {
     return responder.hasTimedOut();
+  }
+
+  @Override
+  public String host() {
+    return host;
+  }
+
+  @Override
+  public boolean wasReset() {
+    return responder.wasReset();
   }
 
   @Override

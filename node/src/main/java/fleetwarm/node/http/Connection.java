@@ -12,6 +12,7 @@ import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.Origin;
 import fleetwarm.protocol.Roster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -32,11 +33,15 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one request at a time within the limits, and writes its answer. */
@@ -44,6 +49,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private static final byte[] EMPTY = new byte[0];
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final String BYTES = "application/octet-stream";
+  private static final Pattern ORIGIN =
+      Pattern.compile("([0-9a-f.:]{2,45})(?:%\\S*)? ([0-9]{1,5})");
   private static final ByteBuf HEARTBEAT =
       Unpooled.unreleasableBuffer(
           Unpooled.directBuffer().writeBytes(Heartbeat.RESPONSE.getBytes(UTF_8)));
@@ -69,6 +76,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private boolean closing;
   private boolean hasShownKey;
   private long lastCaller;
+  private String origin = "";
+  private String host = "";
+  private boolean isDirect;
+  private volatile boolean wasReset;
 
   /** Whether it is a proxy's, whose silence says nothing of any one client. */
   private volatile boolean isShared;
@@ -145,12 +156,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       refuse(REQUEST_ENTITY_TOO_LARGE, "a body may have " + Limits.FRAME_BYTES + " bytes at most");
     } else {
       head = request;
+      noteOrigin(request.headers().get(Origin.HEADER, ""));
       announced = (int) length;
       received = 0;
       deadline.expectBody(announced);
       if (hasShownKey) {
         deadline.followBody(() -> received);
       }
+    }
+  }
+
+  /** Ports tell, since a mere translation of addresses mostly keeps them, and passes resets on. */
+  private void noteOrigin(String told) {
+    if (!told.equals(origin)) {
+      origin = told;
+      Matcher parts = ORIGIN.matcher(told);
+      host = parts.matches() ? parts.group(1) : "";
+      InetSocketAddress seen = socket.remoteAddress();
+      isDirect =
+          !host.isEmpty() && seen != null && Integer.parseInt(parts.group(2)) == seen.getPort();
     }
   }
 
@@ -225,6 +249,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   @Override
+  public String host() {
+    return host;
+  }
+
+  @Override
+  public boolean wasReset() {
+    return wasReset;
+  }
+
+  @Override
   public synchronized void countIn(AtomicInteger open) {
     if (!open.equals(countedIn) && socket.isOpen()) {
       uncount();
@@ -288,6 +322,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       Roster roster = routes.sender.get().roster();
       response.headers().setInt(Member.SIZE_HEADER, roster.size());
       response.headers().setInt(Roster.GENERATION_HEADER, roster.generation());
+      if (!host.isEmpty() && !isDirect) {
+        response.headers().setInt(Origin.PROXIED_HEADER, 1);
+      }
     }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
@@ -340,6 +377,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void fail(Throwable cause) {
+    if (isDirect && cause instanceof IOException && !(cause instanceof ClosedChannelException)) {
+      wasReset = true;
+    }
     room.release();
     var unused = socket.close();
     if (!(cause instanceof IOException)) {

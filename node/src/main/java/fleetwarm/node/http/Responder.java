@@ -31,6 +31,12 @@ interface Responder {
   /** See {@link fleetwarm.node.serve.Reply#hasTimedOut}. */
   boolean hasTimedOut();
 
+  /** Of the request that has just come. See {@link fleetwarm.node.serve.Reply#host}. */
+  String host();
+
+  /** See {@link fleetwarm.node.serve.Reply#wasReset}. */
+  boolean wasReset();
+
   /** See {@link fleetwarm.node.serve.Reply#countIn}. */
   void countIn(AtomicInteger open);
 

@@ -34,6 +34,16 @@ public interface Reply {
     return false;
   }
 
+  /** The client's own address, or empty if it names none. */
+  default String host() {
+    return "";
+  }
+
+  /** Whether the client's own system has reset the connection, as at its end or move. */
+  default boolean wasReset() {
+    return false;
+  }
+
   /** Whether the client has a key that cannot publish. */
   boolean isReader();
 

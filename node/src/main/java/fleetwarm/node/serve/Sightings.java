@@ -48,35 +48,46 @@ final class Sightings {
     final boolean mayKeepCode;
     String state;
     @Nullable Reply connected;
-    boolean isLost;
+    final String host;
+    boolean hasTimedOut;
+    boolean hasEnded;
     long endedAtMs;
 
     Sighting(String state, long atMs, Reply reply, @Nullable Sighting before) {
-      this.state = state;
+      // An exit may outlast its goodbye, and go on polling.
+      this.state = before != null && before.state.equals(Census.ENDING) ? Census.ENDING : state;
       this.atMs = atMs;
       mayKeepCode =
           !reply.knowsPurges()
               && !OF_OLD_RUNTIMES.contains(state)
               && (before == null || before.mayKeepCode);
+      host = reply.host();
       connected = reply;
     }
 
     synchronized Contact contact(long nowMs) {
       if (connected != null) {
-        if (!connected.isAbandoned()) {
+        if (!connected.isAbandoned() && !state.equals(Census.ENDING)) {
           return Contact.CONNECTED;
         }
-        isLost = connected.hasTimedOut();
+        hasTimedOut = connected.hasTimedOut();
+        hasEnded = connected.wasReset() || state.equals(Census.ENDING);
         connected = null;
         endedAtMs = nowMs;
       }
-      if (isLost) {
+      if (hasTimedOut) {
         return Contact.LOST;
       } else if (nowMs - endedAtMs < Roll.RETURN_MS) {
         return Contact.HUNG_UP;
       }
-      state = state.equals(Census.REVOKED) ? Census.REVOKED : "";
-      return Contact.GONE;
+      state = state.equals(Census.REVOKED) || state.equals(Census.ENDING) ? state : "";
+      return hasEnded || host.isEmpty() ? Contact.GONE : Contact.LOST;
+    }
+
+    /** One that was silent is not, as the many that move or end would soon crowd it out. */
+    synchronized boolean isPast(long nowMs) {
+      Contact contact = contact(nowMs);
+      return contact == Contact.GONE || (contact == Contact.LOST && !hasTimedOut);
     }
 
     boolean isForgotten(long nowMs) {
@@ -85,7 +96,7 @@ final class Sightings {
 
     synchronized Roll.Instance of(long id, long nowMs) {
       Contact contact = contact(nowMs);
-      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), contact, mayKeepCode);
+      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), contact, mayKeepCode, host);
     }
   }
 
@@ -97,7 +108,7 @@ final class Sightings {
   private final Map<String, Book> byOwner = new ConcurrentHashMap<>();
   private final long wholeFromMs;
 
-  /** They show that an instance which another node has lost was back, and has ended since. */
+  /** Those that have ended, or have left for another node or for none. */
   private final Map<Key, Sighting> gone = new LinkedHashMap<>();
 
   Sightings(long nowMs) {
@@ -121,8 +132,7 @@ final class Sightings {
           (key, sighting) -> {
             if (sighting.isForgotten(nowMs)) {
               book.sightings.remove(key, sighting);
-            } else if (sighting.contact(nowMs) == Contact.GONE
-                && book.sightings.remove(key, sighting)) {
+            } else if (sighting.isPast(nowMs) && book.sightings.remove(key, sighting)) {
               gone.remove(key);
               gone.put(key, sighting);
             }
