@@ -71,4 +71,4 @@ The same command, with no profiler, on a busier host. The first column ran first
 So a second cause is left. In the run that missed, no step of a node took over a second, and the late entries were those of followers who had lost their node.
 We suspect the accepting of their connections. About 4,300 come to each survivor at once, and it takes 16 in each round of a thread that also reads publishes.
 
-[A patch](patches/more-accepts.patch) takes 256. With three nodes, one death and 9,000 followers, all on four busy cores, the worst entry took 2.7 and 2.6 s with it, and 2.2 and 2.4 s without. It was left out, and has not run at full size.
+A trial took 256. With three nodes, one death and 9,000 followers, all on four busy cores, the worst entry took 2.7 and 2.6 s with it, and 2.2 and 2.4 s without. It was left out. Nor did [a thread of its own for accepting](bugs/failover-of-busy-nodes-is-late.md) help.
