@@ -1,15 +1,31 @@
-# start-is-late-on-one-core (open)
+# On one core, a cache that dies in the pack delays a short start (open)
 
-**Found by** a model.
+**Found by** a model. [The first entry](bad-cache-delays-a-start.md) has the earlier figures and attempts.
 
-**Shows as.** On one core, a cache that dies in the pack delays the slowest starts by more than 200 ms.
+**Shows as.** Two plain starts differ by more than 200 ms on a shared machine, which hid where the delay is. `faults/lib/start-delay/pairs.py` runs a plain start and ours at once on one core, and compares their CPU times. Nine pairs gave these delays in ms, where a plain start took 640 to 690.
 
-Rank 3; known bug K40. A bad cache promises to delay a start by 200 ms at most. It takes one core, and a cache that dies in the pack. A fast processor may pass.
+| The cache | Median | Slowest |
+| --- | --- | --- |
+| Is dead | 41 | 64 |
+| Cuts each connection after 100 KB | 120 | 139 |
+| Dies after 200 KB | 126 | 142 |
+| Dies after 1 MB | 116 | 148 |
+| Dies after 3 MB | **200** | **221** |
+| Is sound | 226 | 259 |
 
+The delay grows as the machine slows. When a plain start took 960 ms, the death after 1 MB cost 271. Such pairs take twice as long by the clock, which overstates what the agent does by the clock.
 
+A longer start earns the time back if it gets code. With 100 requests in place of one, the death after 3 MB made it 120 ms sooner than plain `java`, while the cut after 100 KB cost 182.
 
-Cause: the agent's work takes the service's only core. [The journal](../../../journal/bugs/bad-cache-delays-a-start.md) has why it stays.
+**Cause.** The agent's work takes the service's only core. An instance cannot tell that a cache will die, so it spends what it would on a sound one.
 
-**Fix.** None yet.
+**What failed.** Each was measured beside the unchanged version, in ms of median delay.
+
+| Attempt | Death after 3 MB | Why it is not in |
+| --- | --- | --- |
+| [Only hot methods until the pack is whole](../patches/only-hot-methods-until-the-pack-is-whole.patch) | 239 for 256 | Too little. |
+| That, and 3 MB/s after the first megabyte on one core | 363 for 330 | No gain. With a sound cache, 400 requests ended 545 ms sooner than under plain `java`, in place of 904. |
+
+**Not built.** Reading the whole pack as raw bytes before any of it is opened would bound the loss near the second row. But a start on one core would then get no code from a slow cache until the end, and none from one that dies. Laying the tripwires only once an entry has come would save about 25 ms of the second row, and nothing of the fifth.
 
 **Test.** `faults/claims/start-is-late-on-one-core`, which is expected to fail.

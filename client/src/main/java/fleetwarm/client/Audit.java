@@ -21,6 +21,7 @@ final class Audit {
   private boolean isPolled;
   private long polledNs;
   private long dueNs;
+  private long passBeganNs;
   private long freshUntilNs = System.nanoTime();
 
   Audit(Announcer announcer) {
@@ -51,9 +52,17 @@ final class Audit {
     return hasLostCode ? "the build was retired after some of this code was saved" : "";
   }
 
-  /** Whether a majority has just shown that it has the code. If not, the publisher will ask. */
-  synchronized boolean hasPassed() {
+  /**
+   * Whether a majority has just shown that it has the code. If not, the publisher will ask. An
+   * answer from before the call will do only once the caller's time is up.
+   */
+  synchronized boolean hasPassed(long calledNs, boolean isLastLook) {
     boolean hasPassed = !hasCode || Clock.msUntil(freshUntilNs) > 0;
+    if (hasCode && hasPassed && passBeganNs - calledNs < 0 && !isLastLook) {
+      dueNs = System.nanoTime();
+      askedUntilNs = Clock.after(FRESH_MS);
+      return false;
+    }
     dueNs = isAsked() ? dueNs : System.nanoTime();
     long gapMs = isPolled ? Clock.msSince(polledNs) : 0;
     askedUntilNs = Clock.after(hasPassed ? 0 : FRESH_MS + 2 * gapMs);
@@ -73,13 +82,16 @@ final class Audit {
 
   /** Asks the nodes, and returns whether a majority has the code. */
   boolean check(Courier courier) throws InterruptedException {
+    long beganNs = System.nanoTime();
     boolean passes = witnesses.areStillSaved(courier);
     synchronized (this) {
       if (passes && isAsked()) {
         dueNs = Clock.after(FRESH_MS / 2);
         freshUntilNs = Clock.after(FRESH_MS);
+        passBeganNs = beganNs;
         backoff.reset();
       } else if (isAsked()) {
+        freshUntilNs = beganNs;
         dueNs = Clock.after(backoff.nextMs());
       }
     }

@@ -424,23 +424,26 @@ public final class CacheClient implements AutoCloseable {
     desk.borrowed.countSaver(1);
     try {
       desk.outbox.wake();
-      String lacking = unconfirmed();
-      while (!lacking.isEmpty() && Clock.msUntil(deadlineNs) > 0 && !desk.outbox.isShut()) {
+      long calledNs = System.nanoTime();
+      while (true) {
+        boolean isLastLook = Clock.msUntil(deadlineNs) == 0 || desk.outbox.isShut();
+        String lacking = unconfirmed(calledNs, isLastLook);
+        if (lacking.isEmpty() || isLastLook) {
+          return lacking;
+        }
         Thread.sleep(SAVE_CHECK_MS);
         retryThreads();
         desk.outbox.release();
-        lacking = unconfirmed();
       }
-      return lacking;
     } finally {
       desk.borrowed.countSaver(-1);
     }
   }
 
-  private String unconfirmed() {
+  private String unconfirmed(long calledNs, boolean isLastLook) {
     String lacking = lacking(true);
     boolean isExcused = savesOnlyToExit && watchesEpoch && desk.meters.away;
-    if (!lacking.isEmpty() || isExcused || desk.audit.hasPassed()) {
+    if (!lacking.isEmpty() || isExcused || desk.audit.hasPassed(calledNs, isLastLook)) {
       return lacking;
     }
     desk.outbox.wake();

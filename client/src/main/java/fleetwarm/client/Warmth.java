@@ -47,6 +47,7 @@ final class Warmth {
   /** A drop that comes only after the lift says nothing, as code is coming again. */
   synchronized void noteDrop() {
     revoked = awaitsDrop;
+    byShare = "";
   }
 
   boolean isRevoked() {

@@ -29,6 +29,9 @@ public final class Class<T> implements Serializable {
 
   native Class<?> parent();
 
+  /** Returns null for a class within a method. */
+  native String canonicalName();
+
   /** Returns what {@code values()} of an enum does, or null if this is no enum. */
   native Object[] enumValues();
 }

@@ -52,7 +52,6 @@ public abstract class Enum<E extends Enum<E>> implements Comparable<E>, Serializ
         return (Enum<?>) value;
       }
     }
-    throw new IllegalArgumentException(
-        "No enum constant " + type.getName().replace("$", ".") + "." + name);
+    throw new IllegalArgumentException("No enum constant " + type.canonicalName() + "." + name);
   }
 }

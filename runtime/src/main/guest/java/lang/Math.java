@@ -2,6 +2,8 @@ package java.lang;
 
 /** The members that are not declared here are bridged. */
 public final class Math {
+  private Math() {}
+
   public static native int min(int a, int b);
 
   public static native int max(int a, int b);

@@ -1,4 +1,6 @@
 package java.lang;
 
 /** All members are bridged. */
-public final class StrictMath {}
+public final class StrictMath {
+  private StrictMath() {}
+}

@@ -3,6 +3,8 @@ package java.lang;
 import java.io.PrintStream;
 
 public final class System {
+  private System() {}
+
   public static PrintStream out;
   public static PrintStream err;
 

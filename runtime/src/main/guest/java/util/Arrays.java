@@ -4,6 +4,8 @@ import java.util.function.IntFunction;
 
 /** The members on primitive arrays that are not declared here are bridged. */
 public final class Arrays {
+  private Arrays() {}
+
   public static native void fill(int[] array, int value);
 
   public static native void fill(long[] array, long value);

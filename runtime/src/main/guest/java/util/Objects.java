@@ -3,6 +3,8 @@ package java.util;
 import java.util.function.Supplier;
 
 public final class Objects {
+  private Objects() {}
+
   public static boolean equals(Object a, Object b) {
     return a == b || (a != null && a.equals(b));
   }

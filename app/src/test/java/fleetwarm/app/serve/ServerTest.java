@@ -187,14 +187,17 @@ class ServerTest {
 
   @Test
   void run_unreadAnswersPastTheLimit_holdsUpNoRequestAndCutsNoAnswer() throws IOException {
-    List<Socket> slow = List.of(unread("many 0"), unread("many 1"), unread("many 2"));
+    List<Socket> slow = new ArrayList<>();
+    for (int i = 0; i < 10; i++) { // Past the sockets, more than the 32 MiB that requests may hold.
+      slow.add(unread("many " + i));
+    }
 
-    for (int size : new int[] {1, 3_900, 5_000, 200_000}) {
+    for (int size : new int[] {1, 3_900, 5_000, 200_000, 1_000_000}) {
       String body = "x".repeat(size);
       assertThat(exchange(post(body))).isEqualTo("200 [" + body + "]");
     }
 
-    for (int i : new int[] {1, 2, 0}) {
+    for (int i : new int[] {1, 2, 9, 4, 0, 3, 8, 5, 7, 6}) {
       String whole = "200 " + ("[many " + i + "]").repeat(1_000_000);
       assertThat(receive(slow.get(i)).equals(whole)).isTrue();
     }

@@ -78,7 +78,11 @@ class PeerLinkTest {
   @Test
   void post_afterThePeerHungWhileAnotherAddressClosed_reachesThePeer() throws Exception {
     Call lost = post();
-    wrong.accept().close();
+    try (Socket closing = wrong.accept()) {
+      closing.shutdownOutput();
+      closing.getInputStream().readAllBytes(); // Or the link may take both addresses for hung.
+    }
+    loop.submit(() -> {}).get();
     try (Socket hung = right.accept()) {
       loop.execute(() -> link.giveUp(lost));
       hung.getInputStream().readAllBytes();

@@ -47,6 +47,7 @@ final class ClassNative implements Native {
               (type.isInterface() ? "interface " : type.isPrimitive() ? "" : "class ") + type);
       case "Class.getClassLoader()" -> frame.answer(isLibrary(type) ? null : loader);
       case "Class.getDeclaredConstructor([L)" -> frame.answer(constructor(type, frame.refs[1]));
+      case "Class.canonicalName()" -> frame.answer(canonicalName(type, type.name));
       case "Class.parent()" -> frame.answer(type.superclass);
       case "Class.enumValues()" -> frame.answer(enumValues(type, frame));
       default -> throw StandardLibrary.unimplemented(key);
@@ -60,12 +61,24 @@ final class ClassNative implements Native {
     if (type == null
         || (type.is(ACC_SYNTHETIC) && type.name.contains("$$"))
         || (through == null && !isLibrary(type))) {
-      throw machine.throwables.make("ClassNotFoundException", className);
+      throw machine.throwables.make(
+          "ClassNotFoundException", missingName(className, through != null));
     }
     if (initialize) {
       machine.initialize(type, frame.depth);
     }
     return type;
+  }
+
+  /** A loader is asked for the elements of an array. What the JVM itself refuses has slashes. */
+  private static String missingName(String className, boolean hasLoader) {
+    int at = className.lastIndexOf('[');
+    if (className.contains("/") || (hasLoader && !className.startsWith("["))) {
+      return className;
+    } else if (hasLoader && className.startsWith("[L", at) && className.endsWith(";")) {
+      return className.substring(at + 2, className.length() - 1);
+    }
+    return className.replace('.', '/');
   }
 
   /** Stops the guest at a class that the stock JVM would find and the library lacks. */
@@ -90,17 +103,39 @@ final class ClassNative implements Native {
     } else if (type.isArray()) {
       return Objects.requireNonNull(Primitive.of(type.name.charAt(1))).type.getName() + "[]";
     }
-    int nested = type.isPrimitive() ? 0 : type.pool().attribute("InnerClasses");
-    if (nested != 0) {
-      ClassReader reader = type.pool().reader;
-      for (int i = 0; i < reader.readUnsignedShort(nested); i++) {
-        int entry = nested + 2 + 8 * i;
-        if (type.pool().text(reader.getItem(reader.readUnsignedShort(entry))).equals(type.name)) {
-          return reader.readUnsignedShort(entry + 4) == 0 ? "" : type.pool().text(entry + 4);
-        }
-      }
+    int entry = type.isPrimitive() ? 0 : nesting(type, type.name);
+    if (entry != 0) {
+      return type.pool().reader.readUnsignedShort(entry + 4) == 0
+          ? ""
+          : type.pool().text(entry + 4);
     }
     return type.name.substring(type.name.lastIndexOf('/') + 1);
+  }
+
+  /** Of {@code type} or a class around it, which is not loaded for this. */
+  private static @Nullable String canonicalName(GuestModule type, String name) {
+    int entry = nesting(type, name);
+    if (entry == 0) {
+      return name.replace('/', '.');
+    }
+    ClassReader reader = type.pool().reader;
+    int outer = reader.readUnsignedShort(entry + 2);
+    String around =
+        outer == 0 ? null : canonicalName(type, type.pool().text(reader.getItem(outer)));
+    return around == null ? null : around + "." + type.pool().text(entry + 4);
+  }
+
+  /** Where the table of nested classes of {@code type} has that name, or 0. */
+  private static int nesting(GuestModule type, String name) {
+    int table = type.pool().attribute("InnerClasses");
+    ClassReader reader = type.pool().reader;
+    for (int i = 0; table != 0 && i < reader.readUnsignedShort(table); i++) {
+      int entry = table + 2 + 8 * i;
+      if (type.pool().text(reader.getItem(reader.readUnsignedShort(entry))).equals(name)) {
+        return entry;
+      }
+    }
+    return 0;
   }
 
   private @Nullable Object enumValues(GuestModule type, Frame frame) {

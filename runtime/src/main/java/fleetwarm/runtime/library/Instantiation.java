@@ -46,13 +46,17 @@ final class Instantiation implements Native {
     if (!isAccessible(constructor)) {
       throw machine.throwables.make(
           "IllegalAccessException",
-          "class " + caller.replace('/', '.') + " cannot access the constructor of " + type);
+          ("class " + caller.replace('/', '.') + " cannot access a member of class " + type)
+              + (type.isLibrary() ? " (in module java.base) with " : " with ")
+              + accessOf(constructor));
     } else if (type.is(ACC_ABSTRACT)) {
       throw machine.throwables.make("InstantiationException", null);
     }
     machine.initialize(type, frame.depth);
     if (frame.refs[1] != null && machine.heap.length(frame.refs[1]) > 0) {
-      throw machine.throwables.make("IllegalArgumentException", "wrong number of arguments");
+      throw machine.throwables.make(
+          "IllegalArgumentException",
+          "wrong number of arguments: " + machine.heap.length(frame.refs[1]) + " expected: 0");
     }
     GuestObject object = type.hostValued ? null : machine.heap.newObject(type);
     frame.repeatable = false;
@@ -65,6 +69,15 @@ final class Instantiation implements Native {
       throw machine.throwables.make(wrapper, null, thrown.throwable);
     }
     return frame.answer(type.hostValued ? callee.takeResult() : object);
+  }
+
+  private static String accessOf(Routine constructor) {
+    if (constructor.is(ACC_PUBLIC)) {
+      return "modifiers \"public\"";
+    } else if (constructor.is(ACC_PROTECTED)) {
+      return "modifiers \"protected\"";
+    }
+    return constructor.is(ACC_PRIVATE) ? "modifiers \"private\"" : "package access";
   }
 
   private boolean isAccessible(Routine constructor) {
