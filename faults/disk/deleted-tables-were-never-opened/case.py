@@ -24,11 +24,11 @@ def loses(title, has_restarted):
         print(f"{title}: node {slot} has {len(found)} tables, {sum(str(t) in held for t in found)} of them open")
         for table in found:
             table.unlink(missing_ok=True)
-    deadline = time.time() + 60
-    while not all("restart such nodes one at a time" in r.get(slot, "/ready", 10)[1] for slot in r.members):
-        if time.time() > deadline:
-            could_not_run("not every node asks for a restart in turn")
-        time.sleep(0.1)
+    time.sleep(3)
+    said = [r.get(slot, "/ready", 10)[1] for slot in r.members]
+    if not all("restart such nodes one at a time" in words for words in said):
+        print(f"{title}: expected every node to ask for a restart in turn within 3 s; got {said}")
+        return True
 
     for slot in r.members:
         r.kill(slot)

@@ -13,9 +13,6 @@ public class Load {
   static final List<Address> NODES = Address.parseList(System.getenv("FLEETWARM_CACHE"));
   static final Map<String, Hash> saved = new ConcurrentHashMap<>();
 
-  /** Publishes that go with no pause. Without a bound, a slow run would make itself slower. */
-  static final Semaphore haste = new Semaphore(0);
-
   public static void main(String[] args) throws Exception {
     FleetKey key = FleetKey.read(FleetKey.locate(null));
     for (int i = 0; i < 2; i++) {
@@ -26,7 +23,6 @@ public class Load {
     follow(key.forReaders(), followed);
     for (Scanner in = new Scanner(System.in); in.hasNextLine(); in.nextLine()) {
       int before = saved.size();
-      haste.release(50);
       await("more saves", () -> saved.size() >= before + 50);
       Map<String, Hash> due = Map.copyOf(saved);
       await("the feed", () -> followed.containsAll(due.keySet()));
@@ -37,7 +33,6 @@ public class Load {
         }
       }
       fetchSome(key, new ArrayList<>(due.values()));
-      haste.release(200); // The next node stops or starts meanwhile.
       System.out.println("whole");
     }
   }
@@ -49,7 +44,7 @@ public class Load {
         Publication sent = client.publish(prefix + i, i, codeOf(prefix + i), List.of());
         check(sent.await(120_000) == Publication.State.SAVED, "a publish was not saved");
         saved.put(prefix + i, sent.entry().name());
-        haste.tryAcquire(500, TimeUnit.MILLISECONDS);
+        Thread.sleep(10);
       }
     } catch (InterruptedException e) {
       throw new AssertionError(e);

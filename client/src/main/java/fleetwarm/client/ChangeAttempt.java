@@ -7,10 +7,8 @@ import fleetwarm.protocol.Request.Members.Move;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Seating;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 
 /**
  * One attempt to choose the next generation's members. It does no I/O and knows no clock. Send
@@ -141,16 +139,8 @@ public final class ChangeAttempt {
     }
   }
 
-  private static long lastClosed(List<Ballot> ballots) {
-    Set<Long> numbers = ballots.stream().map(Ballot::number).collect(Collectors.toSet());
-    return numbers.stream()
-        .filter(each -> numbers.contains(each + 1))
-        .max(Long::compare)
-        .orElse(0L);
-  }
-
   private void count(List<Ballot> ballots) {
-    long highestProposal = lastClosed(ballots);
+    long highestProposal = Ballot.lastClosed(ballots);
     for (Ballot ballot : ballots) {
       highest = Math.max(highest, ballot.number());
       Roster proposal = ballot.proposal();

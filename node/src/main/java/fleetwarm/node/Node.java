@@ -38,7 +38,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable RocksDisk disk;
   private @Nullable Spool spool;
   private @Nullable Channel listener;
-  private boolean isRegrowing;
+  private @Nullable Regrowth regrowth;
   private volatile Standing standing = Standing.FORMING;
   private long complainAtMs = nowMs() + PATIENCE_MS;
 
@@ -111,15 +111,17 @@ public final class Node implements AutoCloseable {
         Replica.TICK_MS,
         () -> {
           tick(replica);
-          if (!isRegrowing && replica.hasAcceptedLoss()) {
-            isRegrowing = true;
-            threads.errands.execute(new Regrowth(settings, () -> replica.sender().roster(), log));
+          if (regrowth != null) {
+            regrowth.tick();
+          } else if (replica.hasAcceptedLoss()) {
+            regrowth = new Regrowth(settings, replica, threads.errands, log);
           }
           store.whenDurable(room.steps.begin(Steps.Step.COMMIT));
         });
     threads.every(
         Service.BEAT_MS, () -> threads.replica.execute(room.steps.begin(Steps.Step.REPLICA)));
     threads.every(Service.BEAT_MS, service::beat);
+    threads.checkEvery(1_000, spool::check);
   }
 
   private Quotas within(Descriptors descriptors, Quotas wanted) {

@@ -42,6 +42,7 @@ final class Threads {
   private final ExecutorService errandPool = pool("errand", 1);
   private final ScheduledExecutorService timer = scheduler("timer");
   private final ScheduledExecutorService watchdog = scheduler("watchdog");
+  private final ScheduledExecutorService checker = scheduler("checker");
   private volatile boolean stopped;
 
   final Executor replica = guarded(replicaPool);
@@ -105,6 +106,11 @@ final class Threads {
     var unused = watchdog.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
   }
 
+  /** On a thread that holds up nothing while it waits for the disk. */
+  void checkEvery(long periodMs, Runnable task) {
+    var unused = checker.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
+  }
+
   void onReplicaEvery(long periodMs, Runnable task) {
     var unused = replicaPool.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
   }
@@ -119,7 +125,7 @@ final class Threads {
       ended &= loops.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS).await(STOP_TIMEOUT_MS);
     }
     for (ExecutorService pool :
-        List.of(watchdog, timer, replicaPool, workerPool, bulkPool, pressPool)) {
+        List.of(watchdog, timer, checker, replicaPool, workerPool, bulkPool, pressPool)) {
       pool.shutdown();
       ended &= pool.awaitTermination(STOP_TIMEOUT_MS, MILLISECONDS);
     }

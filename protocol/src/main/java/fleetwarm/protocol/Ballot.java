@@ -2,6 +2,9 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param proposal null in an attempt's first ballot, which only claims the number
  */
 public record Ballot(long number, @Nullable Roster proposal) {
+  /** The highest number that ruled out all earlier changes, by claiming the next too; or 0. */
+  public static long lastClosed(List<Ballot> ballots) {
+    Set<Long> numbers = ballots.stream().map(Ballot::number).collect(Collectors.toSet());
+    return numbers.stream()
+        .filter(each -> numbers.contains(each + 1))
+        .max(Long::compare)
+        .orElse(0L);
+  }
+
   public static Ballot read(ByteReader in) {
     return new Ballot(in.unsigned(), Roster.readIfAny(in));
   }

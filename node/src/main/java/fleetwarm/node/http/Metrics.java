@@ -8,6 +8,7 @@ import fleetwarm.node.serve.Steps;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Scope;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -105,11 +106,11 @@ final class Metrics {
   }
 
   synchronized String text(NodeStatus status, Gauges now) {
-    setStatus(status);
+    setStatus(status, now.builds());
     setPeers(status.peers());
     setRoom(now);
     setNotes(status.builds());
-    setServices(status.builds());
+    setServices(status.builds(), now.builds());
     plainStarts.know(
         status.builds().stream().map(FleetGauge::serviceOf).collect(Collectors.toSet()));
     FleetGauge.set(
@@ -129,8 +130,7 @@ final class Metrics {
     return out.toString(UTF_8);
   }
 
-  private void setStatus(NodeStatus status) {
-    List<NodeStatus.Build> builds = status.builds();
+  private void setStatus(NodeStatus status, List<Gauges.Size> builds) {
     gauge("ready", "1 once the node has caught up, unless it turns instances away.")
         .set(status.takesInstances() ? 1 : 0);
     gauge("members", "The cluster's members, as this node knows them.")
@@ -165,12 +165,17 @@ final class Metrics {
                 .orElse(0));
   }
 
-  private void setServices(List<NodeStatus.Build> builds) {
+  private void setServices(List<NodeStatus.Build> builds, List<Gauges.Size> sizes) {
     Gauge stored = gauge("service_stored_bytes", "A service's part of stored_bytes.", "service");
     stored.clear();
-    for (NodeStatus.Build build : builds) {
-      if (!build.service().isEmpty()) {
-        stored.labelValues(build.service()).inc((double) build.bytes());
+    Map<String, String> byOwner = new HashMap<>();
+    builds.stream()
+        .filter(build -> !build.service().isEmpty())
+        .forEach(build -> byOwner.put(Scope.ownerOf(build.fingerprint()), build.service()));
+    for (Gauges.Size size : sizes) {
+      String service = byOwner.get(Scope.ownerOf(size.fingerprint()));
+      if (service != null) {
+        stored.labelValues(service).inc((double) size.bytes());
       }
     }
   }

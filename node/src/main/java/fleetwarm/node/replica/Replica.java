@@ -156,6 +156,11 @@ public final class Replica {
     return catchUp.hasAcceptedLoss();
   }
 
+  /** It changes whenever a tool has ruled out the changes that were begun in that generation. */
+  public long lastClosed(int generation) {
+    return Ballot.lastClosed(ballots.of(generation));
+  }
+
   public Member member() {
     boolean isMember = self.standing() != Standing.FORMING && !self.members().isGuest();
     long cluster = isMember ? roster.idIn(self.identity().cluster()) : Identity.NONE;

@@ -91,7 +91,7 @@ final class Edition {
     this.from = from;
     provisos = hasPack ? countProvisos() : 0;
     scribe = new Scribe(shop, build);
-    files = new SegmentFiles(shop, build);
+    files = new SegmentFiles(shop, build, this::dropDamaged);
     state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
   }
 
@@ -175,6 +175,11 @@ final class Edition {
     if (!(cause instanceof Spool.OutOfFiles)) {
       shop.room().spool.noteFailure();
     }
+    close();
+  }
+
+  private void dropDamaged() {
+    shop.log().warn("a pack's file is damaged, so check this disk; the pack is made anew");
     close();
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param packHeapBytes an estimate of the heap that packs, feeds and reports hold
  * @param services of the followed builds, by their followers' keys
+ * @param builds all of them, also those that the status has no room for
  */
 public record Gauges(
     long packHeapBytes,
@@ -18,4 +19,8 @@ public record Gauges(
     long diskQuotaBytes,
     Fullness fullness,
     List<Census.Group> followers,
-    Map<Hash, String> services) {}
+    Map<Hash, String> services,
+    List<Size> builds) {
+  /** What one build holds. Notes do not count as entries. */
+  public record Size(Hash fingerprint, long entries, long bytes) {}
+}

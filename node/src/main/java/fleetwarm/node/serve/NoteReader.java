@@ -64,7 +64,10 @@ final class NoteReader {
     }
   }
 
+  private record Count(Holding build, long codeEntries) {}
+
   private final Shelf shelf;
+  private final Map<Hash, Count> counts = new ConcurrentHashMap<>();
   private final Map<Hash, Reading> readings = new ConcurrentHashMap<>();
   private final AtomicLong keptBytes = new AtomicLong();
 
@@ -150,6 +153,30 @@ final class NoteReader {
         lastUsedMs,
         lastSeenInUseMs,
         reading.notes());
+  }
+
+  /** The entries that are no notes. It reads no text, and so takes little memory. */
+  long codeEntries(Holding build) {
+    if (build.entries() == 0) {
+      counts.remove(build.id().fingerprint());
+      return 0;
+    }
+    return counts
+        .compute(
+            build.id().fingerprint(),
+            (fingerprint, last) -> last != null && last.build().equals(build) ? last : count(build))
+        .codeEntries();
+  }
+
+  private Count count(Holding build) {
+    Reading known = readings.get(build.id().fingerprint());
+    long notes =
+        known != null && known.build().equals(build)
+            ? known.noteEntries()
+            : shelf.listed(build.id(), ROUTINES).stream()
+                .mapToLong(routine -> shelf.listings(build.id(), routine).size())
+                .sum();
+    return new Count(build, Math.max(0, build.entries() - notes));
   }
 
   SeededBuild seeded(Holding build) {

@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFiles {
   private final Workshop shop;
   private final BuildId build;
+  private final Runnable onDamaged;
   private final Map<Integer, SegmentFile> byKey = new ConcurrentHashMap<>();
   private boolean closed;
 
-  SegmentFiles(Workshop shop, BuildId build) {
+  SegmentFiles(Workshop shop, BuildId build, Runnable onDamaged) {
+    this.onDamaged = onDamaged;
     this.shop = shop;
     this.build = build;
   }
@@ -58,7 +60,7 @@ final class SegmentFiles {
   private synchronized SegmentFile file(int key) throws IOException {
     SegmentFile file = byKey.get(key);
     if (file == null) {
-      file = new SegmentFile(shop.room().spool);
+      file = new SegmentFile(shop.room().spool, onDamaged);
       byKey.put(key, file);
     }
     return file;

@@ -27,6 +27,7 @@ import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +42,9 @@ public final class Service {
   private static final int MAX_FETCHES = 4_096;
   private static final int FEW_ENTRIES = 8;
   private static final int MAX_READINGS = 16_384;
+
+  /** In all waiting publishes. Each takes 100 bytes of heap and more, however small it was sent. */
+  private static final int MAX_CHUNKS = 4 * Limits.MESSAGE_CHUNKS;
 
   /** They need no key, and each reads every build. */
   private static final int MAX_SCRAPES = 16;
@@ -65,6 +69,7 @@ public final class Service {
   private final Attendance attendance = new Attendance();
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
+  private final Semaphore chunkRoom = new Semaphore(MAX_CHUNKS);
   private long beats;
   private String loggedFullness = "";
 
@@ -301,8 +306,13 @@ public final class Service {
   }
 
   private void publish(Request.Publish publish, Reply reply) {
+    if (!chunkRoom.tryAcquire(publish.chunks().size())) {
+      reply.answer(new Refused(Reason.BUSY, "too many publishes are waiting"));
+      return;
+    }
     Consumer<Answer> then =
         answer -> {
+          chunkRoom.release(publish.chunks().size());
           // Publishers that a full node refuses must not keep the pack that takes its room.
           if (hasCode(publish) && answer instanceof Answer.Published) {
             String cohort = cohortOf(publish);
@@ -322,13 +332,13 @@ public final class Service {
                 stamped = stamps.stamp(publish, reply.scope(), store);
                 NoteCheck.check(publish, store);
               } catch (MalformedException e) {
-                reply.answer(invalid(e));
+                then.accept(invalid(e));
                 return;
               }
               if (reply.knowsPurges() || oldPublishers.admit(publish, reply.caller(), store)) {
                 replica.publish(stamped, then);
               } else {
-                reply.answer(OldPublishers.REFUSAL);
+                then.accept(OldPublishers.REFUSAL);
               }
             });
   }
@@ -512,6 +522,11 @@ public final class Service {
         room.quotas.diskBytes(),
         fullness(Scope.ALL),
         attendance.groups(shop.nowMs()),
-        attendance.services());
+        attendance.services(),
+        shop.shelf().builds().stream().map(this::sizeOf).toList());
+  }
+
+  private Gauges.Size sizeOf(Holding build) {
+    return new Gauges.Size(build.id().fingerprint(), notes.codeEntries(build), build.bytes());
   }
 }

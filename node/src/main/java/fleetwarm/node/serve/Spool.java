@@ -11,8 +11,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,8 @@ public final class Spool implements AutoCloseable {
 
   private static final long PAUSE_AFTER_FAILURE_MS = 5_000;
 
+  private static final long CHECK_BYTES = 8 << 20;
+
   final Waits waits;
 
   private final Path path;
@@ -47,6 +51,7 @@ public final class Spool implements AutoCloseable {
   private final LongSupplier clockMs;
   private final Set<FileChannel> files = ConcurrentHashMap.newKeySet();
   private final Set<SegmentFile> listed = ConcurrentHashMap.newKeySet();
+  private final Queue<SegmentFile> unchecked = new ConcurrentLinkedQueue<>();
   private long bytes;
 
   /** What was written before the room ran out. Small packs and feeds come on top of that. */
@@ -191,6 +196,7 @@ public final class Spool implements AutoCloseable {
 
   void unlist(SegmentFile file) {
     listed.remove(file);
+    unchecked.remove(file);
   }
 
   /** One segment of any file that is listed, or null. */
@@ -200,6 +206,18 @@ public final class Spool implements AutoCloseable {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Looks for damage in some of what has been sent, taking the files in turn. */
+  public void check() {
+    long left = CHECK_BYTES;
+    for (SegmentFile file; left > 0 && (file = unchecked.poll()) != null; ) {
+      left -= file.checkNext();
+    }
+  }
+
+  void checkLater(SegmentFile file) {
+    unchecked.add(file);
   }
 
   synchronized void charge(long moreBytes) {

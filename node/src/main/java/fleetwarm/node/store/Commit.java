@@ -30,6 +30,9 @@ final class Commit {
   /** The names of the notes that it writes for each build. */
   final Map<BuildId, Set<String>> notes = new HashMap<>();
 
+  /** The last value of each of the node's own notes; put in the batch when the commit starts. */
+  final Map<String, byte[]> ownNotes = new LinkedHashMap<>();
+
   /** Whether it must take place even if it changes nothing. */
   boolean isWanted;
 
@@ -38,6 +41,6 @@ final class Commit {
   }
 
   boolean isEmpty() {
-    return batch.changes().isEmpty() && !isWanted;
+    return batch.changes().isEmpty() && ownNotes.isEmpty() && !isWanted;
   }
 }

@@ -293,7 +293,7 @@ public final class Store {
 
   /** Keeps a value of this node's own, which is not replicated. */
   public void writeNote(String name, byte[] value) {
-    open.batch.put(Keys.note(name), value);
+    open.ownNotes.put(name, value);
   }
 
   /** Keeps a value of this node's own until the build is retired. */
@@ -362,6 +362,7 @@ public final class Store {
     Commit commit = open;
     open = new Commit();
     syncing = commit;
+    commit.ownNotes.forEach((name, value) -> commit.batch.put(Keys.note(name), value));
     List<Holding> changed = new ArrayList<>();
     commit.names.forEach((build, names) -> changed.add(log(commit, build, names)));
     disk.commit(commit.batch, () -> onDurable(commit, changed));

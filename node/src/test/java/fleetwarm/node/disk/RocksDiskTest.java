@@ -435,6 +435,15 @@ class RocksDiskTest {
       long held =
           IntStream.range(0, 6).filter(key -> disk.contains(new byte[] {(byte) key})).count();
       assertThat(held).as(how).isEqualTo(disk.replacesDamaged() ? 0 : 6);
+      assertThat(log.stream().filter(line -> line.startsWith("the store is damaged")))
+          .as(how)
+          .hasSize(held == 0 ? 1 : 0);
+      assertThat(log)
+          .as(how)
+          .allMatch(
+              line ->
+                  line.matches(
+                      "(?s)(the store is damaged|mending the store: .*[.]sst is damaged).*"));
     }
   }
 

@@ -1,0 +1,30 @@
+import contextlib
+import http.client
+
+from rig import HOST, Clients, Rig, case, could_not_run
+
+
+def fails(r, c, publishes):
+    body = bytes.fromhex(c("chaff-body", "pay")[0])
+    callers = [http.client.HTTPConnection(HOST, r.ports[0], timeout=120) for _ in range(publishes)]
+    r.disk(0, sync_ms=9_000)
+    with contextlib.suppress(OSError):
+        for caller in callers:
+            caller.request("POST", "/cache", body)
+        for caller in callers:
+            caller.getresponse().read()
+    r.disk(0)
+    saved = r.nodes[0].poll() is None and bool(c("publish", "pay", f"after{publishes}", 1, 100, 60_000))
+    print(f"{publishes} such publishes: expected a node that saves; got its exit {r.nodes[0].poll()}, saved {saved}")
+    return not saved
+
+
+def main():
+    r = Rig(1, disks=True)
+    c = Clients(r, "512m", main="Floods")
+    if fails(r, c, 4):
+        could_not_run("the control failed")
+    return fails(r, c, 300)
+
+
+case(main)
