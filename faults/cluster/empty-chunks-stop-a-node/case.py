@@ -21,7 +21,7 @@ def fails(r, c, publishes):
 
 def main():
     r = Rig(1, disks=True)
-    c = Clients(r, "512m", main="Floods")
+    c = Clients(r, "512m")
     if fails(r, c, 4):
         could_not_run("the control failed")
     return fails(r, c, 300)

@@ -57,6 +57,8 @@ final class Usage implements Uses {
   synchronized void touch(Hash fingerprint, String cohort) {
     Holding build = shop.shelf().build(fingerprint);
     Use use = of(build);
+    long beforeMs = use.atMs;
+    boolean isFirst = use.cohorts.isEmpty();
     use.atMs = wallClock.millis();
     if (use.cohorts.size() < MAX_COHORTS && use.cohorts.add(cohort)) {
       use.savedAtMs = 0;
@@ -67,6 +69,10 @@ final class Usage implements Uses {
     // Anybody can ask for any fingerprint. If the build fills, the next saving tells of this use.
     if (build.bytes() > 0) {
       learn(build.id(), use.atMs);
+      // A crash must not leave a build idle that has come into use.
+      if (isFirst || use.atMs - beforeMs >= SAVE_INTERVAL_MS) {
+        save(build, use);
+      }
     }
   }
 
