@@ -14,8 +14,7 @@ Model testers and authors left these. None has a script. The files in [reviews](
 ## The cluster
 
 - `pin`, and a lift during a purge, are refused while votes are open.
-- The metrics and inherited profiles see only 2 MiB of a service's status. Only the quotas limit a build's count of notes.
-- With a Helm `--timeout` under 4 minutes and no further command, a removal may act until its Job's deadline.
+- Only the quotas limit a build's count of notes.
 - Four records of 5a990681, with 3, 5, 3 and 7 nodes, lost none of 51,581 saves. Those with 5 and 7 nodes had late answers, up to 2.9 and 5.5 s, on saturated cores.
 
 ## The checks

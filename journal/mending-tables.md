@@ -16,7 +16,7 @@ RocksDB cannot drop one bad block, so a node set its whole store aside. One bit 
 
 A table's pages of 4 KiB are dealt to 16 columns in turn. Its `.parity` file has a checksum of each page and the XOR of each column. That restores one changed or unreadable page in each column, and so any run of up to 60 KiB.
 
-Whoever meets damage mends it and goes on: a start, a read, a compaction or the search for damage. A table is written to only after RocksDB has failed, and counts as mended only once RocksDB's checksums hold. So parity needs no sync, and wrong parity leaves the node where it was without any.
+Whoever meets damage mends it and goes on: a start, a read, a compaction or the search for damage. A table is written to only after RocksDB has failed, and counts as mended only once RocksDB's checksums hold. So wrong parity leaves the node where it was without any.
 
 ## Wrong guesses
 

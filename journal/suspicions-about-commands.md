@@ -44,7 +44,3 @@ Model testers listed these for 5a990681, mostly by reading. A model gave the ver
 | `retire --keep-last` drops nothing for names such as `v42` | True, with a warning and an upgrade step. |
 | Nodes of ad5bf258 hide a revocation from `retire` | True only if all nodes are rolled back, and those serve revoked code anyway. |
 | A seeder that has had a SIGHUP gives no `--batch` evidence | Still so. `await` then fails, so it is no false success. |
-
-## Not tried
-
-`helm install --wait` passed with no node up for a tester, since Helm does not wait for a StatefulSet with `OnDelete`.

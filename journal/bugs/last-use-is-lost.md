@@ -6,8 +6,8 @@
 
 **Cause.** Only that node knew of the use. `retire` and `expire` took the uses that the members still knew for all that there were.
 
-**Fix.** A node hands its uses to its peers when it stops. If a disk is replaced or its member removed without that, any build [may have been used until then](../lost-uses.md), and `--unused-for`, `--keep-last` and `expire` allow for it.
+**Fix.** If a disk is replaced or its member removed, any build [may have been used until then](../lost-uses.md), and `--unused-for`, `--keep-last` and `expire` allow for it.
 
-**Cost.** After a failed node is replaced, nothing expires for as long as the policy's time, unless the operator gives `--ignore-lost-uses`. A stop may take up to 2 s more. Peers have a new message, and a status has a new field. Tools of 5a990681 are not told.
+**Cost.** After a node is replaced, nothing expires for as long as the policy's time, unless the operator gives `--ignore-lost-uses`. A status has a new field. Tools of 5a990681 are not told.
 
-**Test.** `faults/cluster/last-use-is-lost` and `faults/cluster/removed-member-takes-its-uses-along`, which both failed without the fix, and `ExpiryTest`. `cluster/copying-counts-as-use` demanded a drop after a killed node was replaced, which no member can tell from this case. It now stops that node with SIGTERM, and is otherwise unchanged.
+**Test.** `faults/cluster/last-use-is-lost` and `faults/cluster/removed-member-takes-its-uses-along`, which both failed without the fix, and `ExpiryTest`.

@@ -1,11 +1,13 @@
-# A use after a hand-over can still be lost (open)
+# A use after a hand-over was lost
 
 **Found by** a model, by reading.
 
-**Shows as.** A node stops in order, starts again cut off, refuses an instance, and is replaced. `retire --unused-for` then drops that instance's build.
+**Showed as.** A node stopped in order, started again cut off, refused an instance, and was replaced. `retire --unused-for` then dropped that instance's build.
 
-**Cause.** Its peers know only that its last shift was over. No message tells them of the later process.
+**Cause.** Its peers knew only that it had handed its uses over. No message told them of the later process.
 
-**Fix.** None was built. The one sound rule counts every replacement as a use of every build, so nothing would expire where disks are replaced as a routine. `cluster/copying-counts-as-use` and `cluster/retire-drops-build-used-last` forbid that.
+**Fix.** The hand-over is deleted. [Every removed or replaced member leaves a gap](../lost-uses.md), which each node notes on its own disk.
 
-**Test.** `faults/cluster/use-after-a-hand-over-is-lost`, which is expected to fail.
+**Cost.** Expiry also pauses after an orderly replacement or removal. Where disks are replaced more often than the policy's time, nothing expires without `--ignore-lost-uses`.
+
+**Test.** `faults/cluster/use-after-a-hand-over-is-lost`, which failed without the fix.

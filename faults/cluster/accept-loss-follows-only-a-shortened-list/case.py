@@ -38,8 +38,10 @@ change(r, "add", 3)
 change(r, "remove", 2)
 lose(r, 1, 2, 3)
 start(r, (0, 1, 3), (0, 1, 3), "--accept-loss")
-swapped = r.ready(0, 1, 3, seconds=90) and r.fill("shop-2", 1) == 50 and r.names().get("shop-1") == 50
-print("the survivor missed a swap of members: expected all ready, with the entries; got", swapped)
+got = r.ready(0, 1, 3, seconds=90), r.fill("shop-2", 1), r.names().get("shop-1")
+print("the survivor missed a swap of members: expected all ready, 50 new and 50 old entries; got", got)
+if not (swapped := got == (True, 50, 50)):
+    print(*(r.log(f"node{i}")[-1_500:] for i in (0, 1, 3)), sep="\n")
 r.close()
 
 r = found(10)

@@ -1,0 +1,5 @@
+# An accepted loss follows only a shortened list
+
+A model wrote this second case for [another bug](accept-loss-waits-for-a-removed-member.md). A survivor must give up a member that was swapped out, and must keep one that its `--peers` never had.
+
+**Test.** `faults/cluster/accept-loss-follows-only-a-shortened-list`.
