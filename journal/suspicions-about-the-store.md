@@ -23,7 +23,7 @@ Models listed these at 5a990681, mostly by reading. Another model gave the verdi
 | A pack with a changed bit is served on | `disk/damaged-pack-is-served-for-good` |
 | Empty chunks exhaust the heap | `cluster/empty-chunks-stop-a-node` |
 | Thousands of holds exhaust the heap | [A script and a unit test](bugs/many-holds-stop-a-node.md) |
-| A step of the clock ages a purge | [A unit test](bugs/clock-step-ages-a-purge.md). A step together with a restart still does. |
+| A step of the clock ages a purge | `client/corrected-clock-lets-purged-code-back` |
 | Parity is not synced | No test, as the rig's power cuts only cut logs. It is synced now. |
 | A use that was handed to a peer without the build is only in memory | No test. The node that saw the use keeps it, or leaves a gap. |
 | Unread statuses or censuses stop a node | Not run. They share the budget of `cluster/unread-metrics-stop-a-node`. |

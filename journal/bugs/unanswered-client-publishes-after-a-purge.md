@@ -8,6 +8,6 @@
 
 **Fix.** Each node notes when it purged a build, and its answer to a report gives that age. A client that has queued code before it first hears of a purge asks a majority, and refuses its outbox if that is older. Each attempt now checks the epoch that it names, which the retry after a search for other nodes had skipped.
 
-**Cost.** One more round trip before such a client's first save, only for a build that was ever purged. A node's clock that is set forward between the purge and that question makes the purge seem older.
+**Cost.** One more round trip before such a client's first save, only for a build that was ever purged.
 
 **Test.** `faults/client/unanswered-client-publishes-after-a-purge`, which failed without the fix. `faults/client/start-in-an-outage-after-a-purge-saves-nothing` shows that younger code is still saved.

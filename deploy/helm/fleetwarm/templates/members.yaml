@@ -42,15 +42,21 @@ metadata:
   annotations:
     helm.sh/hook: pre-rollback{{ if and $left $owner }},pre-upgrade{{ end }}
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
-{{- if and $left (not $owner) }}
+{{- $ending := ternary (list $remove) list (and (not (empty $left)) (not $owner)) }}
+{{- if $shrinks }}{{ range (lookup "batch/v1" "Job" $.Release.Namespace "").items }}
+{{- if and (regexMatch (print "^" (regexQuoteMeta $name) "-add-[0-9]+$") .metadata.name) (not (.status).succeeded) }}
+{{- $ending = append $ending .metadata.name }}
+{{- end }}{{ end }}{{ end }}
+{{- range $ending }}
 ---
-# A removal that began before there was such an account makes way for this Job, which has no pod.
+# This Job has no pod. An unfinished growth makes way for it, as does a removal that no account owns.
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $remove }}
+  name: {{ . }}
   annotations:
     helm.sh/hook: pre-upgrade
+    helm.sh/hook-weight: "-1"
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 spec:
   completions: 0

@@ -128,6 +128,15 @@ public final class MembersAdmin {
     }
   }
 
+  /** Throws if another tool has added one of them since their removal. */
+  public void checkGone(List<String> names, RollCall left)
+      throws IOException, InterruptedException {
+    Roster now = call(left, List.of()).roster();
+    if (names.stream().anyMatch(now.names()::contains)) {
+      throw overtaken(now);
+    }
+  }
+
   /**
    * A node that runs under that name, as one does that was to be added, shows that it is no typo.
    */

@@ -108,6 +108,7 @@ final class MembersCommand implements Callable<Integer> {
     // An idle client may know only the removed nodes. It asks them for the members once it has
     // missed a heartbeat, so they must not be stopped before that.
     Thread.sleep(HEARTBEATS_TO_LEAVE * Heartbeat.INTERVAL_MS);
+    members.checkGone(names, left);
     return left;
   }
 

@@ -131,7 +131,7 @@ final class CommitMark implements AutoCloseable {
     return Math.max(first.orElse(0), second.orElse(0));
   }
 
-  private static List<Long> marks(RocksDB db) throws RocksDBException {
+  static List<Long> marks(RocksDB db) throws RocksDBException {
     List<Long> marks = new ArrayList<>();
     try (RocksIterator keys = db.newIterator()) {
       for (keys.seek(new byte[] {PREFIX}); keys.isValid(); keys.next()) {

@@ -186,6 +186,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       Scrubber scrubber = new Scrubber(db, mender, folder.store(), waits);
       scrubber.readAtStart(scrubMs);
       waits.begin();
+      var unused = mending(() -> CommitMark.marks(db));
       CommitMark.check(db, folder.store());
       return new Opened(db, scrubber);
     } catch (RocksDBException | IOException e) {

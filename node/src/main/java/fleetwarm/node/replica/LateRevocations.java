@@ -90,11 +90,11 @@ final class LateRevocations {
   /** The notes that outlast this epoch, which is ending. */
   List<Note> outlasting(BuildId build) {
     Hash flag = flagOf(build.fingerprint()).name();
-    boolean isFlagged = store.hasEntry(build, flag);
-    if (!isFlagged && !hasVotedToRetire(build)) {
+    // Any other revocation would have stopped the vote, so this node only lacks its lift.
+    if (!store.hasEntry(build, flag)) {
       return List.of();
     }
-    boolean isJustPulled = isFlagged && store.shelf().entryBytes(build, flag) == null;
+    boolean isJustPulled = store.shelf().entryBytes(build, flag) == null;
     long number =
         Math.max(
             admitted.getOrDefault(build, 0L),

@@ -39,6 +39,7 @@ public final class Service {
   public static final long BEAT_MS = Channels.BEAT_MS;
 
   private static final int BEATS_PER_SECOND = 10;
+  private static final int BEATS_PER_DATING = 600 * BEATS_PER_SECOND;
   private static final int MAX_FETCHES = 4_096;
   private static final int FEW_ENTRIES = 8;
   private static final int MAX_READINGS = 16_384;
@@ -81,7 +82,7 @@ public final class Service {
     usage = new Usage(shop, wallClock);
     stamps = new Stamps(wallClock);
     sightings = new Sightings(shop.nowMs());
-    purgeDates = new PurgeDates(shop, wallClock);
+    purgeDates = new PurgeDates(shop, Odometer.thisBoot());
     notes = new NoteReader(shop.shelf());
     shop.replica()
         .withStore(
@@ -117,6 +118,9 @@ public final class Service {
       channels.tallies.tend();
       channels.freeDisk();
       logFullness();
+    }
+    if (beats % BEATS_PER_DATING == 0) {
+      purgeDates.save();
     }
   }
 
