@@ -325,7 +325,10 @@ class PipelineTest {
       cluster.start(member);
       cluster.awaitReady(member);
 
-      assertThat(run("retire", "--one-service", "--keep-last=1", "--dry-run").out())
+      assertThat(run("retire", "--one-service", "--keep-last=1").out()).startsWith("no build");
+      assertThat(
+              run("retire", "--one-service", "--keep-last=1", "--ignore-lost-uses", "--dry-run")
+                  .out())
           .containsSubsequence("(v3)", "(v2)", "(v1)")
           .doesNotContain("(v4)");
     }
