@@ -4,6 +4,7 @@ Model testers and authors left these. None has a script. The files in [reviews](
 
 ## The service
 
+- Some [suspicions about shared code](suspicions-about-shared-code.md) were not reached.
 - Some [suspicions about starts](suspicions-about-starts.md) are true and not fixed, and some are not judged.
 - A symbol's wrong address is believed if it lies inside its own section.
 

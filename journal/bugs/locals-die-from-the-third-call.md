@@ -20,6 +20,8 @@ The second is worse, as it hits programs that the language calls right, so that 
 We also had an instance wait for a method's 256th call, at which plain `java` first asks C1 for it. A method that was called 21 times then kept its key. But when its caller had been called 1,000 times, the
 caller's shared code went in with the method inlined, and the key was gone again, in 3 of 3 runs. Plain `java` kept it, as C1 inlines only the smallest methods.
 
+To refuse the methods concerned would keep most code cold. In 10,300 of `javac`'s 13,475 methods, a call stands after the last use of a local or parameter that holds a reference. Refusing only locals that are never read would pass the case, and leave the bug.
+
 **Why no fix is possible.** Code would have to wait until all that it inlines has had those calls. Those are the paths that the seeder found hot and an instance may never take, so that is to warm up again.
 And plain `java` changes at no fixed call: that depends on its compiler's queue.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None that we know of.
 
-**Test.** `faults/seeder/suspended-allocation-stalls-the-seeders-exit`. It is the tester's. In the author's one run without the fix it passed, so it does not always show the bug.
+**Test.** `faults/seeder/suspended-allocation-stalls-the-seeders-exit`. The tester's form passed without the fix unless a compile happened to be under way at the exit. It now keeps one going, and looks for the rest itself. So it failed in four of four runs without the fix, which had a longer compile than it has now.

@@ -10,4 +10,4 @@
 
 **Cost.** [Its trace can lack the top frames](trace-lacks-frames-beside-a-removed-object.md), as in hot code under plain `java`.
 
-**Test.** `faults/claims/unreported-allocation-skips-the-exit`. It is the tester's. In the author's one run without the fix it passed, so it does not always show the bug.
+**Test.** `faults/claims/unreported-allocation-skips-the-exit`. It is the tester's. It seldom shows the bug, probably because the agent's own thread reports the full heap first. Five runs of two sharper forms passed without the fix too. `full-heap-skips-a-finally` guards the same line, and failed at its first try without it.
