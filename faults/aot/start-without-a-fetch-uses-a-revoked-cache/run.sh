@@ -20,6 +20,13 @@ echo "it does without" >expected
 start_in empty
 compare "control: a start with an empty folder"
 [ "$wrong" = 0 ] || broken "$(cat report)"
-start_in host
+# A busy node may miss a start's 100 ms: see unanswered-start-uses-a-revoked-cache. Each try has a whole copy.
+for copy in $(seq 20); do
+  cp -a host "host$copy"
+  start_in "host$copy"
+  rm -r "host$copy"
+  if grep -q 'starting without.*it is revoked' start.log; then break; fi
+  echo "it uses the file" | cmp -s - got || broken "$(cat start.log)"
+done
 compare "a start with the host's folder"
 finish

@@ -1,5 +1,6 @@
 #include "aot_key.h"
 
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -19,9 +20,25 @@ const char *aot_cache_in(const char *folder) { return format("%s/fleetwarm.aot",
 
 const char *aot_key_in(const char *folder) { return format("%s/fleetwarm.key", folder); }
 
+void drop_aot_cache(const char *folder) {
+  unlink(aot_key_in(folder));
+  unlink(aot_cache_in(folder));
+}
+
 static struct stat facts_of(const char *path) {
   struct stat file;
   return stat(path, &file) == 0 ? file : (struct stat){0};
+}
+
+// A cache fits only the archive that it lies on. That begins with a mark and its checksum.
+static unsigned long long start_of_archive(const Jdk *jdk, const char *kind) {
+  unsigned long long start = 0;
+  int file = open(format("%s/lib/server/classes%s.jsa", jdk->folder, kind), O_RDONLY);
+  if (file >= 0) {
+    if (read(file, &start, sizeof start) < 0) start = 0;
+    close(file);
+  }
+  return start;
 }
 
 // A runtime that jlink has made may hold modules of the service's, and the JVM compares only its
@@ -35,6 +52,9 @@ const char *sum_options(const Jdk *jdk, const JvmOptions *jvm) {
   ADD(&lines, read_file(format("%s/release", jdk->folder), NULL));
   for (const char **part = ITEMS("lib/modules", "lib/server/libjvm.so"); *part; part++) {
     ADD(&lines, format("%lld", (long long)facts_of(format("%s/%s", jdk->folder, *part)).st_size));
+  }
+  for (const char **kind = ITEMS("", "_coh", "_nocoops", "_nocoops_coh"); *kind; kind++) {
+    ADD(&lines, format("%llx", start_of_archive(jdk, *kind)));
   }
   return sum_text(join(lines, "\n"));
 }

@@ -15,6 +15,9 @@
 const char *aot_cache_in(const char *folder);
 const char *aot_key_in(const char *folder);
 
+// Where it may not write, the cache stays.
+void drop_aot_cache(const char *folder);
+
 // These two give NULL if a file is not as it should be. "sources" are lines of AotSources.
 const char *sum_options(const Jdk *jdk, const JvmOptions *jvm);
 const char *sum_sources(List sources);

@@ -94,7 +94,6 @@ static void note_log(JvmOptions *jvm, const char *option) {
   const char *rest = after(after(option, ':'), ':'), *output = before(rest, ':');
   const char *decorators = before(after(rest, ':'), ':');
   if (MATCHES(output, "", "stdout", "#0")) jvm->output_decorators = decorators;
-  if (MATCHES(output, "stderr", "#1")) jvm->error_decorators = decorators;
 }
 
 void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {

@@ -16,7 +16,7 @@ typedef struct {
   const char *unfit_option;
 
   // What -Xlog asks for on the two standard streams, or NULL.
-  const char *output_decorators, *error_decorators;
+  const char *output_decorators;
 
   // The jars of -javaagent, and the options that is_about_layout.
   List agents, layout_options;

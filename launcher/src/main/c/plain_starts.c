@@ -1,19 +1,14 @@
 #include "plain_starts.h"
 
-#include <netdb.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/time.h>
 #include <unistd.h>
-#ifdef __GLIBC__
-#include <nss.h>
-#endif
 
 #include "environment.h"
 #include "files.h"
+#include "http.h"
 #include "own_options.h"
 #include "processes.h"
 #include "words.h"
@@ -36,6 +31,15 @@ static const char *value_of(const char *option, const char *words, const char *v
 
 static const char *cache_in(const char *words) {
   return value_of("--cache", words, variable("FLEETWARM_CACHE"));
+}
+
+List nodes_in(const char *words) {
+  List nodes = {0};
+  char *rest = (char *)format("%s", cache_in(words));
+  for (const char *address; (address = strsep(&rest, ", \t\n"));) {
+    if (*address) ADD(&nodes, address);
+  }
+  return nodes;
 }
 
 void count_plain_start(const char *home, const char *cause, const char *words) {
@@ -61,7 +65,7 @@ bool has_no_key(const char *words) {
 }
 
 // The name is the one part of a key that is no secret.
-static const char *service_of(const char *key_file) {
+const char *service_of(const char *key_file) {
   List lines = split(is_file(key_file) ? read_file(key_file, NULL) : "", '\n');
   for (size_t i = 0; i < lines.count; i++) {
     List parts = split_words(lines.items[i], OURS);
@@ -70,41 +74,6 @@ static const char *service_of(const char *key_file) {
     }
   }
   return "";
-}
-
-// Tells whether that node may count it. One that is silent may only be paused.
-static bool post_at(const struct addrinfo *node, const char *request) {
-  struct timeval wait = {.tv_sec = WAIT_FOR_A_NODE_S};
-  char status[sizeof "HTTP/1.1 200"] = "";
-  int link = socket(node->ai_family, SOCK_STREAM, 0);
-  setsockopt(link, SOL_SOCKET, SO_SNDTIMEO, &wait, sizeof wait);
-  setsockopt(link, SOL_SOCKET, SO_RCVTIMEO, &wait, sizeof wait);
-  bool may_count =
-      connect(link, node->ai_addr, node->ai_addrlen) == 0 &&
-      send(link, request, strlen(request), MSG_NOSIGNAL) > 0 &&
-      (recv(link, status, sizeof status - 1, MSG_WAITALL) < 0 || MATCHES(status, "* 200"));
-  close(link);
-  return may_count;
-}
-
-static bool post(const char *address, const char *path) {
-  const char *colon = strrchr(address, ':');
-  if (!colon) return false;
-  const char *host =
-      *address == '[' ? before(address + 1, ']') : format("%.*s", (int)(colon - address), address);
-  const char *request =
-      format("POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", path,
-             percent_encoded(address));
-  struct addrinfo wanted = {.ai_socktype = SOCK_STREAM, .ai_flags = AI_NUMERICSERV}, *node;
-  if (getaddrinfo(host, colon + 1, &wanted, &node) != 0) return false;
-  while (node && !post_at(node, request)) node = node->ai_next;
-  return node;
-}
-
-static const char *for_a_query(const char *text) {
-  List bytes = {0};
-  for (; *text; text++) ADD(&bytes, format("%%%02X", (unsigned char)*text));
-  return join(bytes, "");
 }
 
 // Whoever waits for the end of one of the service's pipes or locks must not wait for this process.
@@ -120,16 +89,12 @@ static void let_go_of_the_service(void) {
 
 void tell_a_node(const char *cause, const char *words) {
   let_go_of_the_service();
-#ifdef __GLIBC__
-  // Since glibc 2.34 a static program has these two itself, whatever the linker warns of. Any other
-  // would come from the system's libraries.
-  __nss_configure_lookup("hosts", "files dns");
-#endif
   const char *path = format("/plain-starts?cause=%s&service=%s&name=%s", for_a_query(cause),
                             for_a_query(service_of(key_file_in(words))),
                             for_a_query(value_of("--name", words, "")));
-  char *rest = (char *)format("%s", cache_in(words));
-  for (const char *address; (address = strsep(&rest, ", \t\n"));) {
-    if (post(address, path)) return;
+  List nodes = nodes_in(words);
+  for (size_t i = 0; i < nodes.count; i++) {
+    // One that is silent may only be paused.
+    if (ask_node(nodes.items[i], "POST", path) != HTTP_FAILED) return;
   }
 }

@@ -4,6 +4,7 @@
 
 #include "aot_key.h"
 #include "aot_recipe.h"
+#include "aot_withdrawal.h"
 #include "doctor.h"
 #include "files.h"
 #include "installation.h"
@@ -28,6 +29,10 @@ static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
 static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const OwnOptions *own) {
   const char *folder = own->aot;
   AotFit fit = check_aot_key(folder, jdk, jvm);
+  if (fit.name && is_aot_cache_withdrawn(folder, fit.name, agent_words(own))) {
+    drop_aot_cache(folder);
+    fit.misfit = "it is revoked, or was purged.";
+  }
   if (fit.misfit) {
     if (!add_training(command, jdk, jvm, own) || !own->seeds) {
       say(format("starting without the AOT cache in %s: %s", folder, fit.misfit));
@@ -35,12 +40,11 @@ static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const 
     return;
   }
   jvm->has_archive = jvm->uses_aot = true;
-  ADD(command, format("-XX:AOTCache=%s", aot_cache_in(folder)),
+  ADD(command, format("-XX:SharedArchiveFile=%s", aot_cache_in(folder)),
       format("-Dfleetwarm.jars=%llu", fit.stamp));
-  // If the JVM finds that the cache is not for it, it says so and does without.
-  const char *output = jvm->output_decorators, *errors = jvm->error_decorators;
-  ADD(command, format("-Xlog:aot*=off,cds*=off%s", output ? format(":stdout:%s", output) : ""),
-      format("-Xlog:aot=error:stderr%s", errors ? format(":%s", errors) : ""));
+  // Once an archive is named, the JVM calls errors what it otherwise does in silence, as under ZGC.
+  const char *output = jvm->output_decorators;
+  ADD(command, format("-Xlog:aot*=off,cds*=off%s", output ? format(":stdout:%s", output) : ""));
 }
 
 static void add_agent(List *command, const char *agent, const JvmOptions *jvm,

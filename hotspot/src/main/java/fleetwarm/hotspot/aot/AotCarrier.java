@@ -2,6 +2,7 @@ package fleetwarm.hotspot.aot;
 
 import fleetwarm.client.BuildWatch;
 import fleetwarm.client.CacheClient;
+import fleetwarm.protocol.AotBuild;
 import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
@@ -64,7 +65,7 @@ final class AotCarrier {
   private CacheClient.Config config() throws IOException {
     try {
       CacheOptions cache = cacheOptions();
-      return new CacheClient.Config(cache.addresses(), cache.key(), AotCopy.buildOf(name), "")
+      return new CacheClient.Config(cache.addresses(), cache.key(), AotBuild.of(name), "")
           .through(cache.approach());
     } catch (UsageException e) {
       throw new IOException(e.getMessage(), e);

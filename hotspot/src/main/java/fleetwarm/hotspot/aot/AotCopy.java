@@ -1,9 +1,8 @@
 package fleetwarm.hotspot.aot;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import fleetwarm.client.BuildWatch;
 import fleetwarm.client.PurgeCount;
+import fleetwarm.protocol.AotBuild;
 import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
@@ -42,13 +41,8 @@ public final class AotCopy implements BuildWatch.Listener {
     return at < 0 ? "" : key.substring(at + CARRIED.length(), key.indexOf('\n', at + 1));
   }
 
-  /** The fingerprint of the cache that has this name. */
-  static Hash buildOf(String name) {
-    return Hash.of(("AOT " + name).getBytes(ISO_8859_1));
-  }
-
   public Hash build() {
-    return buildOf(name);
+    return AotBuild.of(name);
   }
 
   /** Records that the copy which is about to be fetched or made is younger than these purges. */

@@ -68,11 +68,16 @@ record AotFolder(File path) {
 
   /** A child JVM may still be writing there, so some may stay. */
   void removeDrafts() {
-    File[] files = drafts().listFiles();
+remove(drafts());
+  }
+
+  /** A link goes at the first try, so none is followed. */
+  private static void remove(File draft) {
+    File[] files = draft.delete() ? null : draft.listFiles();
     for (File file : files == null ? new File[0] : files) {
-      file.delete();
+      remove(file);
     }
-    drafts().delete();
+    draft.delete();
   }
 
   // Unlike java.nio, these work where the current folder's path has letters that the locale lacks.

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.aot;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.CacheClient.Config;
+import fleetwarm.protocol.AotBuild;
 import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
@@ -17,7 +18,7 @@ public final class Attachment {
     if (name.isEmpty()) {
       return null;
     }
-    Hash cache = AotCopy.buildOf(name);
+    Hash cache = AotBuild.of(name);
     Config config = new Config(seeder.addresses(), seeder.key(), cache, "");
     CacheClient client = CacheClient.startWithoutReceiving(config.through(seeder.approach()));
     client.attachTo(seeder.fingerprint());

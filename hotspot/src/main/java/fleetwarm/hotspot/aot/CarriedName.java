@@ -66,6 +66,9 @@ final class CarriedName {
                 order.get("module"),
                 sources.sum(),
                 String.join(" ", order.all("layout"))));
+    for (String kind : List.of("", "_coh", "_nocoops", "_nocoops_coh")) {
+      lines.add(sizeAndTime(new File(jdk, "lib/server/classes" + kind + ".jsa")));
+    }
     for (String option : order.all("option")) {
       if (BESIDE_THE_POINT.stream().anyMatch(option::startsWith)) {
         continue;

@@ -1,5 +1,10 @@
 package fleetwarm.hotspot.aot;
 
+import java.util.zip.ZipOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.Objects;
+import java.io.FileOutputStream;
+import java.io.InputStream;
 import java.io.File;
 import java.io.IOException;
 import java.lang.module.ModuleFinder;
@@ -12,6 +17,9 @@ import java.util.regex.Pattern;
 /**
  * Has a JVM that runs none of the service's code make the folder's draft, from the jars and a list
  * of names. So the cache holds none of the service's values, and a wrong list costs only time.
+ *
+ * <p>The cache lies on top of the JDK's own archive. One that stood alone would hold objects, among
+ * them each literal of its classes, which a start would find interned.
  */
 record Dump(Order order, AotFolder folder) {
   private static final int LAST_CHARS_SHOWN = 1000;
@@ -19,7 +27,11 @@ record Dump(Order order, AotFolder folder) {
 
   /** Takes what {@code -XX:DumpLoadedClassList} has written so far. */
   void make(String classes) throws IOException, InterruptedException {
-    Launcher.Answer dump = new Launcher(order).runJava(command(classes));
+    String list = Order.encode(choose(classes).getPath());
+    Launcher.Answer dump = new Launcher(order).runJava(onTopOfTheJdks(list));
+    if (dump.output().contains(Preload.NO_ARCHIVE)) {
+      dump = new Launcher(order).runJava(standingAlone(list));
+    }
     String output = dump.output();
     if (!dump.succeeded() || !folder.draft().isFile()) {
       String end = output.substring(Math.max(0, output.length() - LAST_CHARS_SHOWN));
@@ -27,12 +39,34 @@ record Dump(Order order, AotFolder folder) {
     }
   }
 
-  private List<String> command(String classes) throws IOException {
+  /** A start needs the maker's class path, but not its module path, so our class goes there. */
+  private List<String> onTopOfTheJdks(String list) throws IOException {
+    List<String> words = command();
+    words.removeIf(word -> word.startsWith("--add-modules"));
+    words.add(
+        "-XX:ArchiveClassesAtExit=" + Order.encode(folder.draft().getPath()).replace("%", "%%"));
+    words.add("--module-path=" + Order.encode(PreloadModule.write(folder.draft("preload")).getPath()));
+    words.add("--add-modules=ALL-SYSTEM");
+    words.add("--add-opens=java.base/java.lang.invoke=preload");
+    words.add("--add-exports=java.base/jdk.internal.misc=preload");
+    words.addAll(List.of("-m", "preload/" + Preload.class.getName(), list));
+    return words;
+  }
+
+  private List<String> standingAlone(String list) throws IOException {
+    List<String> words = command();
+    words.add("-Xshare:dump");
+    words.add("-XX:SharedClassListFile=" + list);
+    words.add("-XX:SharedArchiveFile=" + Order.encode(folder.draft().getPath()));
+    addIfGiven(words, "-p", order.get("module-path"));
+    addIfGiven(words, "-m", order.get("module"));
+    return words;
+  }
+
+  private List<String> command() throws IOException {
     List<String> words = new ArrayList<>();
     words.add(order.get("jdk") + "/bin/java");
     words.add("@" + order.get("home") + "/conf/aot.options");
-    words.add("-XX:SharedClassListFile=" + Order.encode(choose(classes).getPath()));
-    words.add("-XX:SharedArchiveFile=" + Order.encode(folder.draft().getPath()));
     words.addAll(order.all("layout"));
     words.addAll(order.all("option"));
     // Another agent would get none of the service's classes from the cache: see OtherAgents.
@@ -40,8 +74,6 @@ record Dump(Order order, AotFolder folder) {
       String jar = order.get("jar");
       addIfGiven(words, "-cp", jar.isEmpty() ? upToLastJar(order.get("class-path")) : jar);
     }
-    addIfGiven(words, "-p", order.get("module-path"));
-    addIfGiven(words, "-m", order.get("module"));
     return words;
   }
 

@@ -1,5 +1,9 @@
 package fleetwarm.hotspot.aot;
 
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Training implements AutoCloseable {
   private static final int GRACE_S = 30;
+  private static final int SIGQUIT = 3;
+  private static final int SIGTERM = 15;
   private static final int BY_SIGINT = 130;
   private static final int BY_SIGKILL = 137;
   private static final int BY_SIGTERM = 143;
@@ -38,6 +44,18 @@ final class Training implements AutoCloseable {
     }
     Thread main = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopFor(main)));
+    takeQuitForTerm();
+  }
+
+  /** The JVM would print its threads and go on, and lets no handler in Java have that signal. */
+  private static void takeQuitForTerm() {
+    try {
+      Procedure handler = new Procedure();
+      handler.give(handler.call(Native.function("raise"), Word.of(SIGTERM)));
+      Native.call(Native.function("signal"), SIGQUIT, handler.finish(), 0);
+    } catch (UnsupportedJvm | LinkageError cannotCallC) {
+      // The other signals still stop the run.
+    }
   }
 
   /** In public, the JDK gives the status only of a child that it has started itself. */

@@ -52,7 +52,7 @@ final class AddedOptions {
     while (end < options.size()
         && !options.get(end - 1).startsWith(LAST)
         && !options.get(end - 1).contains(BARE)) {
-      if (options.get(end++).startsWith("-XX:AOTCache=")) {
+      if (options.get(end++).startsWith("-XX:SharedArchiveFile=")) {
         clearPropertiesOfModules();
       }
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ClassPath {
   private static final String AGENT = "/agent.jar";
   private static final String BOOT_AGENT = "/boot" + AGENT;
-  private static final String AOT_OPTION = "-XX:AOTCache=";
+  private static final String AOT_OPTION = "-XX:SharedArchiveFile=";
   private static final char LOST_LETTER = 0xFFFD;
 
   private ClassPath() {}
@@ -55,7 +55,9 @@ final class ClassPath {
   /** The JDK's copy of an option lacks the letters that the locale does. */
   private static File cacheNamed(String copy) {
     return new File(
-        copy.indexOf(LOST_LETTER) < 0 ? copy : Raw.text(Raw.word(VmFlags.addressOf("AOTCache"))));
+        copy.indexOf(LOST_LETTER) < 0
+            ? copy
+            : Raw.text(Raw.word(VmFlags.addressOf("SharedArchiveFile"))));
   }
 
   private static void takeAgentOff(BuiltinClassLoader loader, URLClassPath path) {

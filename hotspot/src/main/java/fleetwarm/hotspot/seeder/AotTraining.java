@@ -40,7 +40,7 @@ final class AotTraining {
     this.build = build;
     this.config = config;
     this.log = log;
-    File used = fileIn("AOTCache");
+    File used = fileIn("SharedArchiveFile");
     folder = used.getName().equals("fleetwarm.aot") ? used.getParentFile() : null;
   }
 

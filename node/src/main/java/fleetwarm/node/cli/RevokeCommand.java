@@ -163,7 +163,7 @@ final class RevokeCommand implements Callable<Integer> {
   private static void tellOfAttachments(Survey survey, List<Build> revoked, PrintWriter out) {
     if (revoked.stream().anyMatch(build -> !build.notes().attachedTo().isEmpty())) {
       out.println(
-          "no node knows which folders have this AOT cache: each goes on giving it to starts, until 'prepare --fetch' or a running instance deletes it");
+          "no node knows which folders have this AOT cache: a start that no node answers within 100 ms still uses it");
     }
     for (Build other : survey.builds()) {
       if (!other.notes().revoked()

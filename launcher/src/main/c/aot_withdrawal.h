@@ -1,0 +1,8 @@
+// A JVM cannot give up the classes of its AOT cache, so the launcher asks the nodes before it starts.
+#pragma once
+
+#include <stdbool.h>
+
+// Whether a node says within a tenth of a second that the folder's cache, which the cluster carries
+// under this name, is revoked or was purged. "words" are the agent's options.
+bool is_aot_cache_withdrawn(const char *folder, const char *name, const char *words);
