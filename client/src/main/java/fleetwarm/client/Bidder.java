@@ -53,6 +53,7 @@ public final class Bidder {
   private int lacking;
   private int bar = Casting.NO_REPORTS;
   private int lastWords;
+  private boolean isLastWordHeard;
 
   /** It first speaks at {@code startMs}. */
   public Bidder(Hash fingerprint, String cohort, boolean maySeed, Random random, long startMs) {
@@ -101,6 +102,7 @@ public final class Bidder {
       lowestBar = Math.min(lowestBar, answer.bar());
     }
     if (bid.stance().isLastWord()) {
+ isLastWordHeard |= verdict != null;
       speakAfter(areAll || ++lastWords == LAST_WORD_TRIES ? NEVER : HOLD_MS, nowMs);
     } else if (bid.stance().holdsAPlace()) {
       isDismissed = verdict == Verdict.SEEDED;
@@ -158,6 +160,11 @@ public final class Bidder {
   /** Once it is, it stays so. */
   public synchronized boolean isChosen() {
     return stance.isOfASeeder();
+  }
+
+  /** A word that is said again much later could end a round that has begun since. */
+  synchronized boolean owesLastWord() {
+    return isChosen() && !isLastWordHeard && !isDismissed;
   }
 
   /** The nodes want to hear of a lack of more methods than this. */

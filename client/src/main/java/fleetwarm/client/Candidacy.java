@@ -181,7 +181,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
       return;
     }
     try {
-      if (own.isChosen()) {
+      if (own.owesLastWord()) {
         askAll(own.speak(nowMs()), opened.newLinks(), Clock.after(LAST_WORD_MS), new ArrayList<>());
       }
     } catch (InterruptedException e) {

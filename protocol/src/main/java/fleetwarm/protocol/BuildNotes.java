@@ -27,6 +27,8 @@ public record BuildNotes(List<Note> notes) {
   /** Of runs that were started alike, only the latest word and final note count. */
   private static final int MAX_RUNS = 64;
 
+  private static final int MAX_RESERVED = 16;
+
   /** A run has several notes, and so may each of its twins. */
   private static final int MAX_RUN_NOTES = 16 * MAX_RUNS;
 
@@ -50,10 +52,12 @@ public record BuildNotes(List<Note> notes) {
   private static void keep(Note.Kind kind, Set<Note> sorted, List<Note> kept) {
     Set<String> topics = new HashSet<>();
     Set<String> finished = new HashSet<>();
+    List<Note> reserved = kind == Note.Kind.RUN ? unseeded(sorted) : new ArrayList<>();
     for (Note note : sorted) {
+      reserved.remove(note);
       if (note.kind() == kind
-          && kept.size() < MAX_NOTES
-          && topics.size() < (kind == Note.Kind.RUN ? MAX_RUNS : mostOf(kind))
+          && kept.size() + reserved.size() < MAX_NOTES
+          && topics.size() + reserved.size() < (kind == Note.Kind.RUN ? MAX_RUNS : mostOf(kind))
           && isNews(note, topics, finished)
           && (kind != Note.Kind.SEEDED
               || topics.size() == 1
@@ -61,6 +65,19 @@ public record BuildNotes(List<Note> notes) {
         kept.add(note);
       }
     }
+  }
+
+  /** The last word of each cohort that is not seeded. Without it, {@code await} would pass. */
+  private static List<Note> unseeded(Set<Note> sorted) {
+    Set<String> cohorts = new HashSet<>();
+    List<Note> words = new ArrayList<>();
+    for (Note note : sorted) {
+      Run run = note.kind() == Note.Kind.RUN && words.size() < MAX_RESERVED ? Run.of(note) : null;
+      if (run != null && run.turn() != 0 && run.program().isEmpty() && cohorts.add(String.join("\t", run.name(), run.cohort())) && run.state() != Run.State.SEEDED) {
+        words.add(note);
+      }
+    }
+    return words;
   }
 
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */

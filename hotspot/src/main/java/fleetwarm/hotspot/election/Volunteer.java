@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.election;
 
+import fleetwarm.protocol.Request.Bid;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
 import fleetwarm.hotspot.machine.CpuTime;
@@ -104,7 +105,8 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   }
 
   private void report(Stance stance, Sharing<?> sharing) {
-    candidacy.report(stance, stance == Stance.DONE ? lack().above(0, sharing) : 0);
+    int lacking = stance == Stance.DONE ? lack().above(0, sharing) : 0;
+    candidacy.report(stance, stance == Stance.QUIT ? Bid.GAVE_UP : lacking);
     if (stance == Stance.DONE) {
       warn("this seeder has saved the code for its traffic so far");
     }

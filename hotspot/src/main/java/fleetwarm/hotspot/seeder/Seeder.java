@@ -279,7 +279,8 @@ public final class Seeder implements Role, Observer<World> {
     publish(survey.draw(/* isLast= */ true), System.nanoTime());
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
-    if (reader.complete && !reader.isCutShort && reader.sawServiceCode && isAllSaved()) {
+    boolean hasFailed = !succeeds && !ending.isSignalled();
+    if (!hasFailed && reader.complete && !reader.isCutShort && reader.sawServiceCode && isAllSaved()) {
       standing.completed();
     }
     if (!problem.isEmpty()) {

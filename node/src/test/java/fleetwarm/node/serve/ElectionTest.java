@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.protocol.Request.Bid;
 import static fleetwarm.node.serve.SimElection.LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +149,20 @@ class ElectionTest {
           lost.isCutOff = false;
           sim.run(MINUTE_MS);
           assertThat(sim.seeders()).hasSize(3);
+        });
+  }
+
+  @Test
+  void seeders_giveUp_onlyStartsReplaceThem() {
+    forEachSeed(
+        sim -> {
+          sim.start(20, true);
+          sim.run(5_000);
+          tell(sim, sim.seeders(), Stance.QUIT, Bid.GAVE_UP);
+          sim.run(10 * MINUTE_MS);
+
+          assertThat(sim.seeders()).hasSize(2);
+          assertThat(later(sim, 20)).hasSize(2);
         });
   }
 
