@@ -102,7 +102,7 @@ public final class Bidder {
       lowestBar = Math.min(lowestBar, answer.bar());
     }
     if (bid.stance().isLastWord()) {
- isLastWordHeard |= verdict != null;
+      isLastWordHeard |= verdict != null;
       speakAfter(areAll || ++lastWords == LAST_WORD_TRIES ? NEVER : HOLD_MS, nowMs);
     } else if (bid.stance().holdsAPlace()) {
       isDismissed = verdict == Verdict.SEEDED;

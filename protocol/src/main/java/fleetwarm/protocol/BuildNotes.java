@@ -73,7 +73,11 @@ public record BuildNotes(List<Note> notes) {
     List<Note> words = new ArrayList<>();
     for (Note note : sorted) {
       Run run = note.kind() == Note.Kind.RUN && words.size() < MAX_RESERVED ? Run.of(note) : null;
-      if (run != null && run.turn() != 0 && run.program().isEmpty() && cohorts.add(String.join("\t", run.name(), run.cohort())) && run.state() != Run.State.SEEDED) {
+      if (run != null
+          && run.turn() != 0
+          && run.program().isEmpty()
+          && cohorts.add(String.join("\t", run.name(), run.cohort()))
+          && run.state() != Run.State.SEEDED) {
         words.add(note);
       }
     }

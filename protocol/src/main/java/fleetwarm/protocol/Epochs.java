@@ -14,6 +14,11 @@ public final class Epochs {
     return isPurge ? (purgesBefore(epoch) + 1) * PER_PURGE : epoch + 1;
   }
 
+  /** Whether a retire began this epoch, so that instances may still run the code of the last. */
+  public static boolean followsARetire(long epoch) {
+    return epoch % PER_PURGE != 0;
+  }
+
   public static long purgesBefore(long epoch) {
     return epoch / PER_PURGE;
   }

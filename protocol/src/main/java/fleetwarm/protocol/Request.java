@@ -179,7 +179,9 @@ public sealed interface Request {
    */
   record Bid(Hash fingerprint, String cohort, long id, Stance stance, int lacking)
       implements OfBuild {
-    /** In place of a lack, with {@link Stance#QUIT}: it runs on, but has found that it cannot seed. */
+    /**
+     * In place of a lack, with {@link Stance#QUIT}: it runs on, but has found that it cannot seed.
+     */
     public static final int GAVE_UP = 1;
 
     static final int KIND = 20;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,17 @@ class BuildNotesTest {
         assertThat(with(all, majority.clear(Note.Kind.PIN, 7)).pinned()).isFalse();
       }
     }
+  }
+
+  @Test
+  void runs_othersFillTheList_keepAFailedCohort() {
+    Run failed = new Run("pay-1", "east", 1, "7", "", Run.State.FAILED, "its script failed");
+    List<Note> notes = new ArrayList<>(List.of(failed.note()));
+    for (int turn = 2; turn < 100; turn++) {
+      notes.add(new Run("pay-1", "west", turn, "" + turn, "", Run.State.SEEDED, "--batch").note());
+    }
+
+    assertThat(new BuildNotes(notes).runs("pay-1")).hasSize(64).contains(failed);
   }
 
   private static BuildNotes with(BuildNotes notes, Note more) {

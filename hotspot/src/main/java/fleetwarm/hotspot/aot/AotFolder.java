@@ -68,7 +68,7 @@ record AotFolder(File path) {
 
   /** A child JVM may still be writing there, so some may stay. */
   void removeDrafts() {
-remove(drafts());
+    remove(drafts());
   }
 
   /** A link goes at the first try, so none is followed. */

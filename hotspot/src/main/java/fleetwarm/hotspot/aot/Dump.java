@@ -1,10 +1,5 @@
 package fleetwarm.hotspot.aot;
 
-import java.util.zip.ZipOutputStream;
-import java.util.zip.ZipEntry;
-import java.util.Objects;
-import java.io.FileOutputStream;
-import java.io.InputStream;
 import java.io.File;
 import java.io.IOException;
 import java.lang.module.ModuleFinder;
@@ -45,7 +40,8 @@ record Dump(Order order, AotFolder folder) {
     words.removeIf(word -> word.startsWith("--add-modules"));
     words.add(
         "-XX:ArchiveClassesAtExit=" + Order.encode(folder.draft().getPath()).replace("%", "%%"));
-    words.add("--module-path=" + Order.encode(PreloadModule.write(folder.draft("preload")).getPath()));
+    words.add(
+        "--module-path=" + Order.encode(PreloadModule.write(folder.draft("preload")).getPath()));
     words.add("--add-modules=ALL-SYSTEM");
     words.add("--add-opens=java.base/java.lang.invoke=preload");
     words.add("--add-exports=java.base/jdk.internal.misc=preload");

@@ -32,7 +32,9 @@ public final class Preload {
     }
     // A line that it cannot read keeps the JVM from adding methods to the JDK's holders of lambda
     // forms, on whose shape a seeder's code has claims.
-    Class.forName("jdk.internal.misc.CDS").getMethod("logSpeciesType", String.class, String.class).invoke(null, "none", "none");
+    Class.forName("jdk.internal.misc.CDS")
+        .getMethod("logSpeciesType", String.class, String.class)
+        .invoke(null, "none", "none");
     Constructor<Lookup> lookups = Lookup.class.getDeclaredConstructor(Class.class);
     lookups.setAccessible(true);
     try (BufferedReader list =

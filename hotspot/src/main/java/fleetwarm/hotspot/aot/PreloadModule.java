@@ -29,7 +29,8 @@ final class PreloadModule {
     new File(folder, Preload.class.getPackageName().replace('.', '/')).mkdirs();
     try (InputStream in = Objects.requireNonNull(Preload.class.getResourceAsStream(entry));
         OutputStream out = new FileOutputStream(folder + entry);
-        DataOutputStream info = new DataOutputStream(new FileOutputStream(new File(folder, "module-info.class")))) {
+        DataOutputStream info =
+            new DataOutputStream(new FileOutputStream(new File(folder, "module-info.class")))) {
       in.transferTo(out);
       describe(info);
     }

@@ -16,6 +16,7 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.protocol.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,9 @@ public final class Capturer {
     Routine routine = origins.routineOf(compilation.method());
     if (routine == null) {
       throw origins.refusalOf(compilation.method().holder.mirror(), false);
+    }
+    if (routine.toString().length() > Limits.ROUTINE_CHARS) {
+      throw new Refusal(Reason.GENERATED, "its name and signature are too long for the cache");
     }
     if (compilation.computesNans()) {
       throw new Refusal(Reason.INTRINSIC, "it computes with NaNs, whose bits C2 may change");

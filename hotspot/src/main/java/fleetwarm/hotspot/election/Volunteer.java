@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.election;
 
-import fleetwarm.protocol.Request.Bid;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
 import fleetwarm.hotspot.machine.CpuTime;
@@ -9,6 +8,7 @@ import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.protocol.Answer.Casting;
+import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Stance;
 import fleetwarm.sharing.Sharing;
 import java.io.PrintStream;

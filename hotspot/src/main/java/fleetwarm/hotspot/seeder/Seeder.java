@@ -7,6 +7,7 @@ import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Survey;
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
@@ -280,7 +281,11 @@ public final class Seeder implements Role, Observer<World> {
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
     boolean hasFailed = !succeeds && !ending.isSignalled();
-    if (!hasFailed && reader.complete && !reader.isCutShort && reader.sawServiceCode && isAllSaved()) {
+    if (!hasFailed
+        && reader.complete
+        && !reader.isCutShort
+        && reader.sawServiceCode
+        && isAllSaved()) {
       standing.completed();
     }
     if (!problem.isEmpty()) {
@@ -330,10 +335,10 @@ public final class Seeder implements Role, Observer<World> {
   }
 
   private void reportFinal(String evidence) {
-    if (!reader.sawServiceCode && ChildJvms.exist()) {
+    if (ChildJvms.cpuNs() >= (reader.sawServiceCode ? CpuTime.ofProcessNs() : 0)) {
       standing.reach(
           State.FAILED,
-          "none of its own code was hot, and it has started another JVM, which runs as plain java."
+          "it has started another JVM, which has done most of the work and runs as plain java."
               + " Run the service in the first JVM, or start the other one with fleetwarm");
     } else {
       standing.reach(State.SEEDED, evidence);

@@ -3,10 +3,13 @@ package fleetwarm.node.cli;
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.RetireException;
+import fleetwarm.protocol.Epochs;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Roll;
+import fleetwarm.protocol.Scope;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -153,10 +158,35 @@ final class RevokeCommand implements Callable<Integer> {
         "%d of %d instances in touch with the cache have dropped its shared code%n",
         muster.dropped(), muster.instances());
     out.flush();
-    if (!muster.doubts().isEmpty()) {
-      throw new IOException(
-          "the revocation is saved, but " + String.join("; and ", muster.doubts()));
+    List<String> doubts = new ArrayList<>(muster.doubts());
+    for (Hash twin : retiredTwins(admin, survey, builds.get(0))) {
+      doubts.add(
+          "instances still run the retired build "
+              + twin
+              + ", which may have had this name; revoke that too, or give the fingerprints that you mean");
     }
+    if (!doubts.isEmpty()) {
+      throw new IOException("the revocation is saved, but " + String.join("; and ", doubts));
+    }
+  }
+
+  /** A retire drops a build's names, but takes no code out of its instances. */
+  private List<Hash> retiredTwins(CacheAdmin admin, Survey survey, Build named)
+      throws InterruptedException {
+    Set<Hash> nameless =
+        survey.builds().stream()
+            .filter(build -> Epochs.followsARetire(build.epoch()) && build.entries() == 0)
+            .filter(build -> build.notes().names().isEmpty() && !build.notes().revoked())
+            .map(Build::fingerprint)
+            .filter(other -> Scope.ownerOf(other).equals(Scope.ownerOf(named.fingerprint())))
+            .collect(Collectors.toSet());
+    if (nameless.isEmpty() || !named.notes().names().contains(wanted)) {
+      return List.of();
+    }
+    return Fleet.of(admin.census(survey.answering())).stream()
+        .map(Fleet::fingerprint)
+        .filter(nameless::contains)
+        .toList();
   }
 
   /** One may serve other builds too, so it is revoked only by its own fingerprint. */

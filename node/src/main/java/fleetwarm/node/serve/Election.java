@@ -189,10 +189,10 @@ final class Election {
       finish((int) Math.min(bid.lacking() * 3L / 2, Casting.NO_REPORTS));
     } else {
       lose(bid.id(), /* isDeath= */ false, nowMs);
- if (bid.lacking() == Bid.GAVE_UP) {
-// So would the next, and a running instance would have dropped its code for nothing.
-takesRunning = false;
-}
+      if (bid.lacking() == Bid.GAVE_UP) {
+        // So would the next, and a running instance would have dropped its code for nothing.
+        takesRunning = false;
+      }
     }
     dismiss(bid.id());
   }

@@ -1,10 +1,10 @@
 package fleetwarm.node.serve;
 
-import fleetwarm.protocol.Request.Bid;
 import static fleetwarm.node.serve.SimElection.LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.serve.SimElection.Instance;
+import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Stance;
 import java.util.List;
 import java.util.function.Consumer;
