@@ -29,6 +29,21 @@ We leave out the service's lambda forms too. They would add methods to the JDK's
 
 The seeder has no cache and its instances have one. That costs about 30 entries of 6,600 on payments, and of 15,000 on shop, whose claims are then false.
 
+## On top of the JDK's archive
+
+A static archive holds objects, and among them [each literal of its classes](bugs/aot-interns-literals-early.md).
+
+| Way | Verdict |
+| --- | --- |
+| A static archive without objects | Plain `java` has the literals of the JDK's archive interned, so this would be wrong the other way round. Not built. |
+| A dynamic archive, made by a class of ours on the class path | Each start would need that class path. The JVM refused it. |
+| The same, with our class in a jar on the module path | The JVM refused it once that jar was gone. |
+| The same, with our module in a folder | Chosen. The JVM notes no such module. |
+
+`Preload` loads each listed class, and makes the class of each listed lambda whose interface has no fields. The JVM would also add the maker's lambda forms to the JDK's holder classes. One line that it cannot parse keeps it from that.
+
+Shop up to the end of Spring's refresh, with C1 alone and three runs in turn, took 4.2, 4.7 and 5.8 CPU-seconds with the static archive, and 4.8, 5.5 and 5.4 with this one. The file shrank from 114 to 88 MB, and its maker from 560 to 500 MB. The manual's figures are older than this change.
+
 ## Carrying it
 
 The cache is a build of its own, with an entry for each deflated MB and one for the contents. So the nodes needed no change, and keys, sealing, quotas, `retire` and `revoke` apply as they are.

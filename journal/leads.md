@@ -8,10 +8,6 @@ Model testers and authors left these. None has a script. The files in [reviews](
 - Some [suspicions about starts](suspicions-about-starts.md) are true and not fixed, and some are not judged.
 - A symbol's wrong address is believed if it lies inside its own section.
 
-## Seeding
-
-- The small runtime's `--while` command outlives SIGKILL. A starter that forks is missed if its own code is hot, or if `--auto-seed` chose it. A JVM that cannot seed and has a slow clock needs `--run`. `await` notices a cut list of runs only if a run that it judges is the list's last. A named seeder ends only the first round.
-
 ## The cluster
 
 - `pin`, and a lift during a purge, are refused while votes are open.

@@ -1,19 +1,13 @@
-# aot-under-zgc-prints-errors (open)
+# Under ZGC, a start with an AOT cache printed errors
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** Under ZGC, each start with a fitting AOT cache prints two errors about that cache, though it uses it.
+**Showed as.** Each start printed two errors about a cache that it then used.
 
-Class: P (another broken promise)
+**Cause.** Once an archive is named, the JVM logs an error for each part that it does without. The launcher turned that log on, as the only word of a refused cache.
 
-Takes: plain use of `--aot` with ZGC
+**Fix.** The log is off. The launcher checks what the JVM would, and a JVM that still refuses a cache now keeps the JDK's archive, and so its build.
 
-Promise: J2, the standard streams are the JVM's; docs/aot.md names the JVM's complaint only for a cache that is not used.
+**Cost.** A refusal that the launcher does not foresee is silent.
 
-Shows: each start prints "An error has occurred while processing the AOT cache" and "Cannot use CDS heap data" on standard error. Plain java prints neither. The classes do come from the cache, and the answers are right.
-
-Cause: `add_aot_cache` in service.c adds `-Xlog:aot=error:stderr`, which shows that ZGC takes no archived objects. It was not checked why the JVM looks for them.
-
-**Fix.** None yet.
-
-**Test.** `faults/aot/aot-under-zgc-prints-errors`, which is expected to fail.
+**Test.** `faults/aot/aot-under-zgc-prints-errors`, which failed without the fix.

@@ -1,19 +1,13 @@
-# finished-seeders-exit-leaves-a-purged-build-unseeded (open)
+# A finished seeder's exit left a purged build unseeded
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** A finished seeder tells the nodes so again as it exits, so after a purge and a restart the empty build counts as seeded, and no new instance seeds.
+**Showed as.** After a purge and the exit of the old seeder, no new instance was chosen.
 
-Class: P (an empty build counts as seeded, and its fleet starts cold)
+**Cause.** At its exit a seeder said again that it was done, which ended the new round.
 
-Takes: plain use: `revoke`, `revoke --lift --purge`, and then SIGTERM for the old chosen seeder, which itself asks for a restart.
+**Fix.** It says a last word at its exit only if no node has heard that yet.
 
-Promise: D1; docs/runbook.md, Take bad code out: "the next instances to start seed the build anew".
+**Cost.** None.
 
-Shows: the next instances are told that no seeder is needed, never ask again, and the build has 0 entries. Only reports of a lack and yet more starts can mend that. If the old seeder gets SIGKILL instead, they seed.
-
-Cause: `Candidacy.close` sends the bidder's last stance once more, and `Bidder.report` never changes `DONE` to `QUIT`. A bid names neither epoch nor round, so `Election.leave` finishes the new epoch's election.
-
-**Fix.** None yet.
-
-**Test.** `faults/seeding/finished-seeders-exit-leaves-a-purged-build-unseeded`, which is expected to fail.
+**Test.** `faults/seeding/finished-seeders-exit-leaves-a-purged-build-unseeded`, which failed without the fix for its tester.

@@ -1,19 +1,13 @@
-# revoke-by-name-misses-a-retired-twin (open)
+# `revoke` by name missed a retired build of that name
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** If one of a release's two builds has been retired, revoke of its name exits with 0 while that build's instances keep their shared code.
+**Showed as.** One of a release's two builds was retired under a running instance. `revoke` of the name exited with 0, and that instance stayed warm.
 
-Class: W (a false success)
+**Cause.** A retire drops the names of a build, but takes no code out of its instances.
 
-Takes: plain use: a release is retired while an instance still runs, and another of its instances starts with `--auto-seed` and a heap that makes another build.
+**Fix.** `revoke` of a name looks for retired builds of the same service that are still empty and followed. It prints their fingerprints and exits with 1. It does not revoke them, since they may be other releases.
 
-Promise: O26: `revoke` "covers all builds of a name, counts instances, and exits with 1 if some keep the code". docs/retiring.md says that retiring takes no code out, "so to get rid of bad code, revoke it".
+**Cost.** With the fleet key, any service's such build fails a `revoke` by name. One by fingerprint passes.
 
-Shows: `revoke pay-1` says "0 of 0 instances in touch" and exits with 0, while an instance with `--name pay-1` is in touch and stays warm. Without the retire it drops its code.
-
-Cause: a retire drops the build's names, and a running instance does not add its name again. `RevokeCommand.buildsIn` goes by stored names alone, and looks at no followed build that has none.
-
-**Fix.** None yet.
-
-**Test.** `faults/cluster/revoke-by-name-misses-a-retired-twin`, which is expected to fail.
+**Test.** `faults/cluster/revoke-by-name-misses-a-retired-twin`, which failed without the fix for its tester.

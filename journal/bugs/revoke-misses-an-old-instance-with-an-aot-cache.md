@@ -1,19 +1,13 @@
-# revoke-misses-an-old-instance-with-an-aot-cache (open)
+# `revoke` missed an old instance with an AOT cache
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** revoke of an AOT cache exits with 0 while an instance of 5a990681 that is in touch with the nodes runs from that file.
+**Showed as.** `revoke` of an AOT cache exited with 0 while an instance of 5a990681 ran from it.
 
-Class: W (a false success)
+**Cause.** Such an instance follows only its own build.
 
-Takes: plain use during an upgrade: the nodes and tools are new, and an instance with a fetched AOT cache still runs 5a990681.
+**Fix.** `revoke` fails while an instance of an earlier release is connected for a build that the file is attached to.
 
-Promise: O26; docs/aot.md: an instance that has started from the file "cannot give up the classes that it has loaded, so `revoke` counts it and exits with 1 until you restart it". The upgrade's steps name no exception.
+**Cost.** It also fails for those that use no AOT cache, since they do not say.
 
-Shows: `revoke` says "0 of 0 instances in touch" and exits with 0, while that instance follows the cache and has the file mapped. For an instance of this release it exits with 1.
-
-Cause: only the second connection of this release (`BuildWatch`) puts an instance on an attachment's roll. `RevokeCommand` does not look for earlier instances among the followers of the builds that it is attached to.
-
-**Fix.** None yet.
-
-**Test.** `faults/aot/revoke-misses-an-old-instance-with-an-aot-cache`, which is expected to fail.
+**Test.** `faults/aot/revoke-misses-an-old-instance-with-an-aot-cache`, which failed without the fix for its tester.

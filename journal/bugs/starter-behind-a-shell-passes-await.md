@@ -1,19 +1,13 @@
-# starter-behind-a-shell-passes-await (open)
+# A starter behind a shell passed `await`
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** If the seeder only starts the real server through a shell that stays, await passes though none of the server's code is shared.
+**Showed as.** The seeder only ran `java ... | tee`, and `await` passed.
 
-Class: W (a false success of `await`)
+**Cause.** The seeder looked only at its direct children.
 
-Takes: unusual use (a starter that runs the server through a script without `exec`, or through a pipe)
+**Fix.** It looks at all its descendants.
 
-Promise: D10; docs/deploys.md: `await` fails "if the seeder has no hot code of its own and has started another JVM"
+**Cost.** None.
 
-Shows: With `exec java ...`, `await` exits with 1 and says why. With `java ... | tee server.log` it exits with 0, and the build counts as seeded.
-
-Cause: `seeder/ChildJvms` looks only at the seeder's direct children.
-
-**Fix.** None yet.
-
-**Test.** `faults/seeding/starter-behind-a-shell-passes-await`, which is expected to fail.
+**Test.** `faults/seeding/starter-behind-a-shell-passes-await`, which failed without the fix for its tester.

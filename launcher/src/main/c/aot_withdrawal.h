@@ -1,4 +1,4 @@
-// A JVM cannot give up the classes of its AOT cache, so the launcher asks the nodes before it starts.
+// A JVM cannot give up the classes of its AOT cache, so the launcher asks the nodes first.
 #pragma once
 
 #include <stdbool.h>

@@ -172,6 +172,7 @@ public final class KeyedCache<V> implements AutoCloseable {
         if (item.isFromCache) {
           item.isFromCache = false;
           item.value = null;
+          locked.reportSeeded(0);
         }
       }
       locked.dropRevokedCode();

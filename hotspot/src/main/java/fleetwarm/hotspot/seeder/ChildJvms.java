@@ -7,39 +7,62 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
 
-/** Looks for a JVM that this one has started. {@code ProcessHandle} would start a JDK's pool. */
+/** Looks for JVMs that descend from this one. {@code ProcessHandle} would start a JDK's pool. */
 final class ChildJvms {
   private static final int STAT_BYTES = 512;
-  private static final int USER_TICKS = 13;
+  private static final int MOST_GENERATIONS = 32;
+  private static final int USER_TICKS = 11;
   private static final long TICK_NS = 10_000_000;
+
+  private record Facts(boolean isJvm, String parent, String group, long cpuNs) {}
 
   private ChildJvms() {}
 
-  /** The CPU time that the busiest has used, or -1 if there is none. */
+  /**
+   * The CPU time that the busiest has used, or -1 if there is none. The time of another process
+   * group counts as 0, since the command of {@code --while} may have left its load generator there.
+   */
   static long cpuNs() {
+    String self = Long.toString(Linux.pid());
+    Facts own = factsOf(self);
     long most = -1;
     String[] processes = new File("/proc").list();
     for (String process : processes == null ? new String[0] : processes) {
-      if (Character.isDigit(process.charAt(0))) {
-        most = Math.max(most, cpuNsIfOne(process));
+      Facts facts = Character.isDigit(process.charAt(0)) ? factsOf(process) : null;
+      if (own != null && facts != null && facts.isJvm && descendsFrom(self, facts)) {
+        most = Math.max(most, facts.group.equals(own.group) ? facts.cpuNs : 0);
       }
     }
     return most;
   }
 
-  private static long cpuNsIfOne(String process) {
+  private static boolean descendsFrom(String ancestor, @Nullable Facts facts) {
+    for (int i = 0; facts != null && i < MOST_GENERATIONS; i++, facts = factsOf(facts.parent)) {
+      if (facts.parent.equals(ancestor)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Facts factsOf(String process) {
     try (InputStream in = new FileInputStream("/proc/" + process + "/stat")) {
-      // Its id, its name, its state and its parent's id come first.
-      String[] fields = new String(in.readNBytes(STAT_BYTES), ISO_8859_1).split(" ", -1);
-      return fields.length > USER_TICKS + 1
-              && fields[1].equals("(java)")
-              && !fields[2].equals("Z")
-              && fields[3].equals("" + Linux.pid())
-          ? (Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1])) * TICK_NS
-          : -1;
+      String line = new String(in.readNBytes(STAT_BYTES), ISO_8859_1);
+      // After its name, which may have any letters, come its state, its parent and its group.
+      String[] fields = line.substring(line.lastIndexOf(')') + 1).trim().split(" ", -1);
+      if (fields.length <= USER_TICKS + 1) {
+        return null;
+      }
+      long ticks = Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[USER_TICKS + 1]);
+      return new Facts(
+          line.contains(" (java) ") && !fields[0].equals("Z"),
+          fields[1],
+          fields[2],
+          ticks * TICK_NS);
     } catch (IOException hasEnded) {
-      return -1;
+      return null;
     }
   }
 }

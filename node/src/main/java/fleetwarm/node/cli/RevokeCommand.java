@@ -165,9 +165,32 @@ final class RevokeCommand implements Callable<Integer> {
               + twin
               + ", which may have had this name; revoke that too, or give the fingerprints that you mean");
     }
+    long old = oldUsersOfAttachments(admin, survey.answering(), builds);
+    if (old > 0) {
+      doubts.add(
+          old
+              + " instances of an earlier release may run from this AOT cache without saying so; upgrade them");
+    }
     if (!doubts.isEmpty()) {
       throw new IOException("the revocation is saved, but " + String.join("; and ", doubts));
     }
+  }
+
+  /** Those of 5a990681 follow only their own build. */
+  private static long oldUsersOfAttachments(
+      CacheAdmin admin, List<Address> nodes, List<Build> builds) throws InterruptedException {
+    List<Roll> rolls = new ArrayList<>();
+    for (Build build : builds) {
+      for (Hash user : build.notes().attachedTo()) {
+        rolls.addAll(admin.rolls(nodes, user, toldByTheMuster -> {}));
+      }
+    }
+    return rolls.stream()
+        .flatMap(roll -> roll.instances().stream())
+        .filter(each -> each.host().isEmpty() && each.contact() == Roll.Contact.CONNECTED)
+        .map(Roll.Instance::id)
+        .distinct()
+        .count();
   }
 
   /** A retire drops a build's names, but takes no code out of its instances. */
