@@ -8,6 +8,6 @@
 
 **Fix.** After a late answer, the watch for revocations asks 0.2 s into the download, and not after 1 s. If its answer takes less than half as long as the first, the trial shrinks to match. A download now looks up every 0.1 s.
 
-**Cost.** One small request more for an instance in a herd whose answer took over 0.25 s, and whose download takes between 0.2 and 1 s. The case fails without the fix.
+**Cost.** One small request more for an instance in a herd whose answer took over 0.25 s, and whose download takes between 0.2 and 1 s. 800 clients of five nodes on one core had their packs in 7.8 to 8.0 s with a first version, and in 7.4 to 8.4 s without. Trusting any answer within 0.3 s as well was left out: with it they made twice the requests. The case fails without the fix.
 
 **Test.** `faults/deadlines/herd-stays-at-a-slow-node`, and `PaceTest`.

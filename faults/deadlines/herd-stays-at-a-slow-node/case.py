@@ -6,6 +6,7 @@ HERD = 90
 
 
 def main():
+    Rig.own_sessions = False  # As in load.py: the herd is one JVM.
     r = Rig(3, proxies=True)
     c = Clients(r, "512m")
     c("publish", "pay", "*", 500, 600)

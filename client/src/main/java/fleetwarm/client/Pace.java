@@ -82,12 +82,21 @@ final class Pace {
    * Takes how long an answer needs now. If that is far less, the first has waited for an outage.
    */
   void noteAnswer(long answerNs) {
-    tickNs = 4 * answerNs < mostTickNs ? Math.max(leastTickNs, answerNs) : mostTickNs;
+    tickNs = 4 * answerNs < mostTickNs ? Math.max(leastTickNs, answerNs / 2) : mostTickNs;
   }
 
   /** How long to wait for bytes before asking {@link #next} again. */
   long tickLeftNs() {
-    return tickWaitedNs < tickNs ? Math.min(tickNs - tickWaitedNs, TICK_NS) : TICK_NS;
+    long leftNs = presentTickNs() - tickWaitedNs;
+    return leftNs > 0 ? Math.min(leftNs, TICK_NS) : TICK_NS;
+  }
+
+  /** The first stays short in a long trial, so that the rate is known if that ends early. */
+  private long presentTickNs() {
+    if (waitedNs == tickWaitedNs) {
+      return leastTickNs;
+    }
+    return rate == UNKNOWN ? 2 * tickNs - leastTickNs : tickNs;
   }
 
   /**
@@ -104,7 +113,7 @@ final class Pace {
     sinceStartOverNs += moreNs;
     tickBytes += moreBytes;
     tickWaitedNs += moreNs;
-    if (tickWaitedNs >= tickNs) {
+    if (tickWaitedNs >= presentTickNs()) {
       rate = waitedNs > tickWaitedNs ? (double) tickBytes / tickWaitedNs : UNKNOWN;
       tickBytes = 0;
       tickWaitedNs = 0;

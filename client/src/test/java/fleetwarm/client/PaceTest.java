@@ -34,7 +34,7 @@ class PaceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"50, 400", "500, 1000", "1500, 8000"})
+  @CsvSource({"50, 400", "900, 900", "1500, 8000"})
   void next_firstAnswerTookTwoSeconds_staysOnlyWhileAnswersAreSlow(long answerMs, long staysMs) {
     Pace pace = new Pace(3);
     pace.begin(0, MS);
