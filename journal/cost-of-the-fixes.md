@@ -21,3 +21,16 @@ The same command with `--service routes`, which computes with floating-point num
 | Steady speed (% of plain `java`) | 113.2, 119.5, 110.5 | 105.9, 104.8, 98.6 |
 
 Steady speed fell in every round, by 7 to 15 points. The checks for NaNs are the likely cause, but were not timed alone. Parity on the nodes, the sums of classes in a JVM that may seed, and starts with a module path were not timed.
+
+## Mapped files, failed allocations and the agent's hiding
+
+The same command on payments:
+
+| | 5f382f87 | 5f2d4fa3 |
+| --- | --- | --- |
+| Lost capacity, median of five starts (s) | 4.50, 3.03, 3.21 | 3.56, 2.95, 2.92 |
+| The worst start (s) | 4.81, 3.23, 3.39 | 3.72, 3.58, 3.20 |
+| Steady speed (% of plain `java`) | 98.5, 104.9, 101.0 | 98.2, 102.4, 103.8 |
+| Entries installed | 6,411, 6,418, 6,422 | 6,388, 6,373, 6,384 |
+
+No cost shows beyond the noise. A service that maps a file was not timed here.
