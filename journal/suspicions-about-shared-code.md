@@ -13,6 +13,13 @@ Model testers and reviewers left these leads with no script, most of them at 5a9
 | A SIGTERM before `main` blames another agent | [early-exit-blames-another-agent](bugs/early-exit-blames-another-agent.md) |
 | The service runs on after `Agent_OnUnload` | [service-calls-an-unloaded-agent](bugs/service-calls-an-unloaded-agent.md) |
 
+## Shown, and not fixed
+
+| Lead | Result |
+| --- | --- |
+| An instance's memory grows under ZGC with redeploys and retransformations | Over 400 redeploys its anonymous memory grew by 2.3 MB, and plain `java`'s by 1.5. HotSpot's internal memory grew by [eight bytes for each install](bugs/redeploys-leak-method-ids.md). The tester's 237 MB did not show there; ZGC's heap is not part of that figure. |
+| Good entries count as malformed beside an agent that retransforms | True in four of five runs of `javac`. A retransformed class makes its lambdas anew, so the entry names another class than the old lambda that is still in use. The install is rightly refused, and only the statistic's name misleads. |
+
 ## Run, and held
 
 | Lead | What was run |
@@ -43,8 +50,6 @@ Model testers and reviewers left these leads with no script, most of them at 5a9
 
 ## Not reached
 
-- Good entries count as malformed beside an agent that retransforms.
-- An instance's resident memory grows under ZGC with redeploys and retransformations.
 - The agent's failed allocation counts against G1's overhead limit.
 - The agent's threads make C1 fold a static of the JDK's sooner.
 - A gate that a debugger holds across a purge keeps purged code.

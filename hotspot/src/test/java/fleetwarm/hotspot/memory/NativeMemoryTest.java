@@ -99,15 +99,16 @@ class NativeMemoryTest {
     NativeMemory memory = new NativeMemory();
     Ints inUse = memory.newInts();
     inUse.set(0, 7);
-    long beforeKb = residentKb();
+    long leastKb = Long.MAX_VALUE;
 
-    for (int start = 0; start < 20; start++) {
+    for (int start = 0; start < 30; start++) {
       memory.newInts().set(5_000_000, start);
       System.gc();
       memory.freeBlocks();
+      leastKb = Math.min(leastKb, residentKb()); // The first collections shrink the heap.
     }
 
-    assertThat(residentKb() - beforeKb).as("of 400,000 kB").isLessThan(200_000);
+    assertThat(residentKb() - leastKb).as("of 600,000 kB").isLessThan(200_000);
     assertThat(inUse.get(0)).isEqualTo(7);
   }
 
