@@ -24,7 +24,7 @@ The tools count a build's idle time from its last use or the last gap, whichever
 
 Where disks are replaced more often than the policy's time, nothing expires without `--ignore-lost-uses`.
 
-Three cases demanded that an orderly departure drop idle builds at once, which contradicts `cluster/use-after-a-hand-over-is-lost`. `copying-counts-as-use` and `retire-drops-build-used-last` now demand the same choice with `--ignore-lost-uses`, and also check the default. `removed-member-takes-its-uses-along` now demands a gap for a running member too, and none for restarts.
+Three cases demanded that an orderly departure drop idle builds at once, which contradicts `cluster/use-after-a-hand-over-is-lost`. `copying-counts-as-use` and `retire-drops-build-used-last` now demand the same choice with `--ignore-lost-uses`, and also check the default. Both fail on a build whose nodes count their copying as a use. `removed-member-takes-its-uses-along` now demands a gap for a running member too, and none for restarts.
 
 ## What is left
 
