@@ -202,7 +202,7 @@ final class Instance extends Thread {
       }
       seedFailed = options.seed && tiers != null && !seed(tiers);
       if (tiers != null) {
-        if (options.cache.lacksKey()) {
+        if (options.cache.lacksKeyAtExit()) {
           awaitComplaint(tiers);
         }
         tiers.close();
@@ -211,7 +211,7 @@ final class Instance extends Thread {
       InstanceClasses source = classes;
       try {
         if (file != null && source != null) {
-          StatisticsFile.write(file, options.cache.place(source.get()), statistics());
+          StatisticsFile.write(file, options.cache.placeAtExit(source.get()), statistics());
         }
         return !seedFailed;
       } catch (IOException e) {

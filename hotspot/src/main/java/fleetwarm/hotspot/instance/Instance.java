@@ -435,16 +435,17 @@ public final class Instance implements Runnable {
   private boolean waitsOn(long waitedMs) {
     Options options = given;
     boolean mayWaitLong = exit != null && ExitHook.mayGoOn(waitedMs);
+    boolean awaitsCounts =
+        options == null || (options.statsFile != null && !options.cache.hasEmptyPipe());
     return (mayWaitLong && options != null && options.seed)
-        || waitedMs
-            < (options == null || options.statsFile != null ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
+        || waitedMs < (awaitsCounts ? STATISTICS_WAIT_MS : EXIT_WAIT_MS);
   }
 
   private void writeStatistics(File file, Options options) {
     Fingerprint build = fingerprint;
     try {
       Hash hash =
-          build != null ? options.cache.place(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
+          build != null ? options.cache.placeAtExit(build.get()) : Hash.wrap(new byte[Hash.BYTES]);
       String role = options.seed ? "seeder" : "instance";
       File usable = Arguments.isUsablePath(file.getPath()) ? file : Alias.toWrite(file);
       StatisticsFile.write(usable, hash, role, monitor.latest());

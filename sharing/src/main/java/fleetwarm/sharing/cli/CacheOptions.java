@@ -37,7 +37,7 @@ public final class CacheOptions {
   private String cohort = "";
   private String name = "";
   private final Object keyLock = new Object();
-  private boolean isFromAPipe;
+  private volatile boolean isFromAPipe;
   private @Nullable IOException pipesFailure;
   private volatile @Nullable FleetKey lastKey;
   private @Nullable Run seeding;
@@ -189,6 +189,20 @@ public final class CacheOptions {
   public Hash place(Hash fingerprint) {
     FleetKey key = lacksKey() ? null : lastKey;
     return key == null ? fingerprint : key.scope().place(fingerprint);
+  }
+
+  /** An exit must not wait for a pipe that nobody writes to, so this reads only a file. */
+  public boolean lacksKeyAtExit() {
+    return namesACache() && lastKey == null && (!keyFile().isFile() || lacksKey());
+  }
+
+  /** Whether the key's pipe has been tried, and has given none so far. */
+  public boolean hasEmptyPipe() {
+    return isFromAPipe && lastKey == null;
+  }
+
+  public Hash placeAtExit(Hash fingerprint) {
+    return lacksKeyAtExit() ? fingerprint : place(fingerprint);
   }
 
   /** For an instance. Returns null if no cache was named. */
