@@ -30,10 +30,10 @@ final class Newest {
     Set<Hash> newest = new HashSet<>(undated(builds));
     newest.addAll(last(builds, build -> build.notes().order(Milestone.NAMED)));
     newest.addAll(last(builds, build -> build.notes().order(Milestone.SEEDED)));
-    newest.addAll(lastSaved(builds, build -> build.notes().order(Milestone.SAVED)));
+    newest.addAll(lastSaved(all, build -> build.notes().order(Milestone.SAVED)));
     newest.addAll(last(builds, build -> build.notes().lastNamedAtS()));
     newest.addAll(last(builds, Newest::lastTurn));
-    newest.addAll(lastSaved(builds, build -> build.notes().firstSavedAtS()));
+    newest.addAll(lastSaved(all, build -> build.notes().firstSavedAtS()));
     List<Build> finished =
         builds.stream().filter(build -> build.notes().seededPercent() == 100).toList();
     newest.addAll(last(finished, build -> build.notes().order(Milestone.SEEDED)));
@@ -68,9 +68,17 @@ final class Newest {
   /**
    * The build that was saved last may hold an old release: on another kind of JVM, or seeded again
    * after it was retired. So the last release that is known to be new counts too, with all that
-   * came after it.
+   * came after it. If no member knows the code of some retired build, the last may be that release,
+   * so the one before it counts as well.
    */
-  private static List<Hash> lastSaved(List<Build> builds, ToLongFunction<Build> date) {
+  private static List<Hash> lastSaved(List<Build> all, ToLongFunction<Build> date) {
+    List<Build> builds = withCode(all);
+    Set<String> forgetful =
+        all.stream()
+            .filter(build -> build.epoch() > 0 && build.bytes() == 0)
+            .filter(build -> build.notes().order(Milestone.RETURNED) == 0)
+            .map(build -> Scope.ownerOf(build.fingerprint()))
+            .collect(Collectors.toSet());
     Map<List<String>, Long> debuts = new HashMap<>();
     Set<List<String>> returned = new HashSet<>();
     for (Build build : builds) {
@@ -82,9 +90,10 @@ final class Newest {
     List<Hash> last = last(builds, date);
     Lineages lineages = new Lineages(/* isOneService= */ false);
     for (Build build : latestFirst(builds, each -> debuts.getOrDefault(releaseOf(each), 0L))) {
+      int places = forgetful.contains(Scope.ownerOf(build.fingerprint())) ? 2 : 1;
       if (returned.contains(releaseOf(build))
-          ? lineages.wouldKeep(build, 1)
-          : lineages.keeps(build, 1)) {
+          ? lineages.wouldKeep(build, places)
+          : lineages.keeps(build, places)) {
         last.add(build.fingerprint());
       }
     }

@@ -54,6 +54,8 @@ final class NoteReader {
 
   private static final int NOTE_BYTES = 12;
 
+  private static final Note WAS_RETIRED = new Note(Note.Kind.ORDER, Milestone.RETURNED.name(), 1);
+
   /** The builds that a status has room for, and the owners of those that it has not. */
   record Selection(List<Holding> builds, Set<String> crowdedOwners) {}
 
@@ -228,7 +230,7 @@ final class NoteReader {
         told.forEach(each -> notes.addAll(derivedFrom(each, firstAtS)));
         if (told.stream()
             .anyMatch(each -> RetiredReleases.have(shelf, id.fingerprint(), codeOf(each)))) {
-          notes.add(new Note(Note.Kind.ORDER, Milestone.RETURNED.name(), 1));
+          notes.add(WAS_RETIRED);
         }
         traits = told.isEmpty() ? Traits.NONE : told.get(0);
       } else {
@@ -237,6 +239,9 @@ final class NoteReader {
       if (kind == Note.Kind.SERVICE) {
         notes.addAll(Stamps.orderOf(listings));
       }
+    }
+    if (build.entries() == 0 && RetiredReleases.sawTheEndOf(shelf, id.fingerprint())) {
+      notes.add(WAS_RETIRED);
     }
     BuildNotes kept = new BuildNotes(notes);
     long bytes =

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
@@ -13,10 +14,17 @@ import fleetwarm.protocol.Scope;
 final class RetiredReleases {
   private RetiredReleases() {}
 
-  static void add(Store store, Hash fingerprint, String code) {
-    if (!code.isEmpty()) {
+  static void add(Store store, Holding build, String code) {
+    Hash fingerprint = build.id().fingerprint();
+    if (build.entries() > 0) {
       store.writeNote(nameOf(fingerprint, code), new byte[] {1});
+      store.writeNote(nameOf(fingerprint, fingerprint.toString()), new byte[] {1});
     }
+  }
+
+  /** A disk that came after a build was retired does not know which code that had. */
+  static boolean sawTheEndOf(Shelf shelf, Hash fingerprint) {
+    return have(shelf, fingerprint, fingerprint.toString());
   }
 
   static boolean have(Shelf shelf, Hash fingerprint, String code) {

@@ -91,9 +91,7 @@ public final class Service {
                 store.onDrop(
                     build ->
                         RetiredReleases.add(
-                            store,
-                            build.id().fingerprint(),
-                            notes.status(build, 0, 0).notes().code())));
+                            store, build, notes.status(build, 0, 0).notes().code())));
     revocations = new Revocations(shop.shelf());
     readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
     hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());
