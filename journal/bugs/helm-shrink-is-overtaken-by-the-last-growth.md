@@ -10,4 +10,4 @@
 
 **Cost.** If the shrink then fails, the growth needs another `helm upgrade`.
 
-**Test.** `faults/cluster/helm-shrink-is-overtaken-by-the-last-growth`, which failed without the fix.
+**Test.** `faults/cluster/helm-shrink-is-overtaken-by-the-last-growth`, which failed without the fix for its tester.

@@ -6,7 +6,7 @@
 
 **Cause.** A retire drops the names of a build, but takes no code out of its instances.
 
-**Fix.** `revoke` of a name looks for retired builds of the same service that are still empty and followed. It prints their fingerprints and exits with 1. It does not revoke them, since they may be other releases.
+**Fix.** `revoke` of a name looks for retired builds of the same service that have no name and still have instances. It prints their fingerprints and exits with 1. It does not revoke them, since they may be other releases.
 
 **Cost.** With the fleet key, any service's such build fails a `revoke` by name. One by fingerprint passes.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The marks are read once more.
 
-**Test.** `faults/disk/start-does-not-mend-the-marks-table`, which failed without the fix.
+**Test.** `faults/disk/start-does-not-mend-the-marks-table`, which failed without the fix for its tester.

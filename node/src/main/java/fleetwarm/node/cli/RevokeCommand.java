@@ -17,9 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -159,12 +157,7 @@ final class RevokeCommand implements Callable<Integer> {
         muster.dropped(), muster.instances());
     out.flush();
     List<String> doubts = new ArrayList<>(muster.doubts());
-    for (Hash twin : retiredTwins(admin, survey, builds.get(0))) {
-      doubts.add(
-          "instances still run the retired build "
-              + twin
-              + ", which may have had this name; revoke that too, or give the fingerprints that you mean");
-    }
+    doubts.addAll(doubtsOfRetiredTwins(admin, survey, builds.get(0), startNs));
     long old = oldUsersOfAttachments(admin, survey.answering(), builds);
     if (old > 0) {
       doubts.add(
@@ -194,22 +187,39 @@ final class RevokeCommand implements Callable<Integer> {
   }
 
   /** A retire drops a build's names, but takes no code out of its instances. */
-  private List<Hash> retiredTwins(CacheAdmin admin, Survey survey, Build named)
-      throws InterruptedException {
-    Set<Hash> nameless =
-        survey.builds().stream()
-            .filter(build -> Epochs.followsARetire(build.epoch()) && build.entries() == 0)
-            .filter(build -> build.notes().names().isEmpty() && !build.notes().revoked())
-            .map(Build::fingerprint)
-            .filter(other -> Scope.ownerOf(other).equals(Scope.ownerOf(named.fingerprint())))
-            .collect(Collectors.toSet());
-    if (nameless.isEmpty() || !named.notes().names().contains(wanted)) {
+  private List<String> doubtsOfRetiredTwins(
+      CacheAdmin admin, Survey survey, Build named, long startNs) throws InterruptedException {
+    if (!named.notes().names().contains(wanted)) {
       return List.of();
     }
-    return Fleet.of(admin.census(survey.answering())).stream()
-        .map(Fleet::fingerprint)
-        .filter(nameless::contains)
-        .toList();
+    String owner = Scope.ownerOf(named.fingerprint());
+    List<Build> nameless =
+        survey.builds().stream()
+            .filter(
+                build -> Epochs.followsARetire(build.epoch()) && !Attachments.isAttachment(build))
+            .filter(build -> build.notes().names().isEmpty() && !build.notes().revoked())
+            .filter(build -> Scope.ownerOf(build.fingerprint()).equals(owner))
+            .toList();
+    List<String> doubts = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (Build twin : nameless) {
+      Muster muster = new Muster(ended);
+      long askedAtMs = msSince(startNs);
+      List<Roll> rolls = admin.rolls(survey.answering(), twin.fingerprint(), problems::add);
+      muster.take(twin, rolls, problems, askedAtMs);
+      if (muster.instances() > muster.dropped()) {
+        doubts.add(
+            "instances still run the retired build "
+                + twin.fingerprint()
+                + ", which may have had this name; revoke that too, or give the fingerprints that you mean");
+      }
+      if (!problems.isEmpty()) {
+        doubts.add(
+            "the instances of retired builds could not be counted (" + problems.get(0) + ")");
+        break;
+      }
+    }
+    return doubts;
   }
 
   /** One may serve other builds too, so it is revoked only by its own fingerprint. */

@@ -56,9 +56,9 @@ final class LostRemovals {
   }
 
   void tick() {
-    if (!acceptLoss || !isWaitingSurvivor() || !areTheOthersGone() || !areMostListedEmpty()) {
+    if (!acceptLoss || !isWaitingSurvivor() || !areTheOthersGone()) {
       dueMs = host.nowMs() + SILENCE_MS;
-    } else if (host.nowMs() >= dueMs) {
+    } else if (host.nowMs() >= dueMs && areMostListedEmpty()) {
       host.log().accept("no surviving disk has the members of --peers; accepting that list");
       self.adopt(self.identity().cluster(), rosterOfTheListed());
     }
