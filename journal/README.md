@@ -146,11 +146,14 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [The independent check](independent-check.md)
 - [Checks in under 20 minutes](faster-checks.md)
 - [Finding unsteady tests](unsteady-tests.md)
+- [Whether the steady twins catch their bugs](steady-twins.md)
 
 ## Suspicions
 
 - [Suspected faults of builds and seeding](suspicions-about-builds.md)
 - [Suspected false successes of commands](suspicions-about-commands.md)
+- [Suspicions about clients, relays, embedding and the small runtime](suspicions-about-clients.md)
+- [Suspicions about shared code and the agent](suspicions-about-shared-code.md)
 - [Suspicions about starts](suspicions-about-starts.md)
 - [Suspected losses, and what became of them](suspicions-about-the-store.md)
 

@@ -1,6 +1,7 @@
 #include "service.h"
 
 #include <string.h>
+#include <unistd.h>
 
 #include "aot_key.h"
 #include "aot_recipe.h"
@@ -158,6 +159,6 @@ void start_service(const char *home, const char *java, List command, const OwnOp
     count_plain_start(home, obstacle.cause ? obstacle.cause : "jvm-options", agent_words(own));
     if (own->seeds) tell_await(home, java, &jvm, own, obstacle.why);
   }
-  if (own->script) become(*own->script, own->script);
+  if (own->script) execv(*own->script, (char *const *)own->script);
   become(java, command.items);
 }
