@@ -8,7 +8,7 @@
 
 **Fix.** An `INVALID` refusal ends a fetch at once, even while another node hangs. A node gives it only if a confirmed majority rules out a lift, and otherwise says "not ready".
 
-**The record.** Its rules did not know this refusal, nor that a client drops its queue when it learns of a purge, which showed as breaches of C12/C13. It now times a refusal like any answer, allows it only during a revocation, and forbids a whole fetch with code then. It excuses an unsaved publish only if the client refused it, and a purge fell between that client's previous batch and the refusal. The last revocation is lifted, so the recount reads that build too.
+**The record.** Its rules did not know this refusal, nor that a client drops its queue when it learns of a purge, which showed as breaches of C12/C13. It now times a refusal like any answer, allows it only during a revocation, and forbids a whole fetch with code then. It excuses an unsaved publish only if the client refused it and named a purge for its first refusal, and a purge fell between that client's previous batch and the refusal. A purge that failed counts only until it is repeated or seen to have taken effect. The recount reads that build at each node twice, lifted and then revoked.
 
 **Cost.** None. The case fails without the fix.
 

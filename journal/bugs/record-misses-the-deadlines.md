@@ -4,9 +4,9 @@
 
 **Showed as.** Feeds took up to 3.2 s on 16 cores and 10.7 s on six, and boots four times as long as at 5a990681. It looked like a regression.
 
-**Cause.** It was the rig. At 5a990681 its clients had two cores of their own. Without those, that release was as late: 4.0 s against 4.4 s, on eight cores. The rig gave each process a session, and Linux divides cores by session (`sched_autogroup_enabled`). So the JVM with hundreds of clients weighed as much as each of 25 proxies. A JVM starts one thread at a time and waits for it to run. `Thread.start` took up to 4.1 s there.
+**Cause.** The rig had changed. At 5a990681 its clients had two cores of their own. Without those, that release was as late: 4.0 s against 4.4 s, on eight cores. The rig gave each process a session, and Linux divides cores by session (`sched_autogroup_enabled`). So the JVM with hundreds of clients weighed as much as each of 25 proxies. A JVM starts one thread at a time and waits for it to run. `Thread.start` took up to 4.1 s there.
 
-**Fix.** The nodes and the clients share a session, so that each thread weighs the same. Cores, load, seed and limits are unchanged. The control keeps sessions of its own, so it excuses no more than before. On eight cores, all busy, the worst feed then took 2.1 s.
+**The new check.** The record itself is unchanged, and [stays open](record-with-starved-clients-is-late.md). In a second form, with `ONE_SESSION=1`, the nodes and the clients share a session, so that each thread weighs the same. Cores, load, seed and limits are unchanged. The control keeps sessions of its own, so it excuses no more than before. On eight cores, all busy, the worst feed then took 2.1 s.
 
 **What stays.** Half of those threads ask the nodes which cluster they are of. A client does that at its start only if its addresses are not the members' names, as behind these proxies.
 

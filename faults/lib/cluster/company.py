@@ -1,5 +1,4 @@
 """Judges a run of `lab herd company`, in which 50 builds are seeded, nodes die, and a herd of 800 starts."""
-import re
 import resource
 import subprocess
 import sys
@@ -13,11 +12,13 @@ ROWS = "fetch, just saved", "fetch, any build", "saved to last feed"
 def is_late(options: str) -> bool:
     resource.setrlimit(resource.RLIMIT_NOFILE, (FILES, FILES))
     command = [sys.argv[1], "lab", "herd", "company", *LOAD.split(), *options.split()]
-    lab = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-    print(lab.stdout)
-    if lab.returncode:
-        print("expected: every delivery, and a pack for the whole herd")
-        return True
-    worst = {row: int(re.findall(rf"^{row} .* (\d+)$", lab.stdout, re.MULTILINE)[0]) for row in ROWS}
-    print("expected: 2000 ms at most; got:", worst)
-    return max(worst.values()) > 2000
+    worst: dict[str, int] = {}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as lab:
+        for line in lab.stdout:
+            print(line, end="")
+            worst |= {row: int(line.split()[-1]) for row in ROWS if line.startswith(row)}
+            if len(worst) == len(ROWS) and max(worst.values()) > 2000:
+                lab.terminate()  # Its last steps take minutes on nodes that are so busy.
+                break
+    print("expected: every delivery, a pack for the whole herd, and 2000 ms at most; got:", worst)
+    return lab.returncode != 0 or max(worst[row] for row in ROWS) > 2000
