@@ -6,7 +6,7 @@ A model that wrote none of this code wrote this, at 39fce092 and shortly before 
 
 - `client/paused-node-takes-frozen-instances-for-ended` is a hole in cb3a1cad.
 - `client/early-exit-behind-a-proxy-fails-revoke` comes from cb3a1cad, and passes on 5f382f87.
-- `client/revoke-misses-a-draining-instance` and `keys/silent-key-pipe-blocks-the-exit` fail on 5f382f87 too.
+- `client/revoked-code-runs-on-in-a-hook` and `keys/silent-key-pipe-blocks-the-exit` fail on 5f382f87 too.
 
 ## Changed tests
 

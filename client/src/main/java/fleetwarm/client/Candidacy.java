@@ -173,6 +173,9 @@ public final class Candidacy implements Runnable, AutoCloseable {
   /** A seeder gives its place back first, which takes half a second at most. */
   @Override
   public void close() {
+    if (closed) {
+      return;
+    }
     closed = true;
     report(Stance.QUIT, 0);
     Bidder own = bidder;

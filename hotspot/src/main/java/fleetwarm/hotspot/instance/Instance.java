@@ -30,6 +30,7 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -62,6 +63,12 @@ public final class Instance implements Runnable {
   volatile boolean exiting;
 
   volatile @Nullable Exit exit;
+
+  /** Whether the exit has been left to a {@link Drain}. */
+  volatile boolean drains;
+
+  /** The JDK's own table of shutdown hooks, ours among them. */
+  private volatile @Nullable Map<?, ?> hooks;
 
   final Room room = new Room(this);
 
@@ -207,6 +214,7 @@ public final class Instance implements Runnable {
             : threads.newThread("exit", this);
     try {
       Runtime.getRuntime().addShutdownHook(hook);
+      hooks = (Map<?, ?>) ClassPath.readStatic("java.lang.ApplicationShutdownHooks", "hooks");
       return true;
     } catch (IllegalStateException tooLate) {
       return false;
@@ -236,7 +244,7 @@ public final class Instance implements Runnable {
       if (Thread.currentThread() == gate) {
         Wire.useSockets(instrumentation);
         live(new Options(words, program(), log));
-      } else {
+      } else if (drains || !beginDrain()) {
         exit();
       }
     } catch (UsageException e) {
@@ -409,9 +417,32 @@ public final class Instance implements Runnable {
     return isAlive && room.await(0);
   }
 
+  /** Tells whether the exit will come after the service's hooks. */
+  private boolean beginDrain() {
+    Map<?, ?> all = hooks;
+    Options options = given;
+    boolean follows = aotWatch != null || (fingerprint != null && gate.isAlive());
+    try {
+      if (all != null && all.size() > 1 && options != null && follows && !seeds()) {
+        drains = Drain.begin(threads, this);
+        File file = options.statsFile;
+        if (drains && file != null && canBeWrittenTwice(file)) {
+          writeStatistics(file, options); // A hook may halt the JVM.
+        }
+      }
+    } catch (OutOfMemoryError | LinkageError noRoom) {
+      // To wait for room would hold up the exit.
+    }
+    return drains;
+  }
+
+  private static boolean canBeWrittenTwice(File file) {
+    return !file.getPath().startsWith("/dev/") && (file.isFile() || !file.exists());
+  }
+
   /** Lets a seeder save its work, and writes the statistics. */
   private void exit() throws InterruptedException {
-    exit = Options.maySeed(words) ? ExitHook.exit() : null;
+    exit = Options.maySeed(words) && !drains ? ExitHook.exit() : null;
     exiting = true;
     SignOfLife life = awaited;
     if (life != null) {

@@ -33,9 +33,7 @@ final class LastHook extends Thread {
   public void start() {
     exit.start();
     try {
-      Runnable[] slots = (Runnable[]) ClassPath.readStatic(SHUTDOWN, "hooks");
-      if (instance.seeds() && slots[slots.length - 1] == null) {
-        slots[slots.length - 1] = this;
+      if (instance.seeds() && runAfterAllHooks(this)) {
         return;
       }
     } catch (Throwable unknown) {
@@ -44,8 +42,17 @@ final class LastHook extends Thread {
     super.start();
   }
 
+  /** Tells whether the last slot was free. */
+  static synchronized boolean runAfterAllHooks(Runnable last) {
+    Runnable[] slots = (Runnable[]) ClassPath.readStatic(SHUTDOWN, "hooks");
+    if (slots[slots.length - 1] != null) {
+      return false;
+    }
+    slots[slots.length - 1] = last;
+    return true;
+  }
+
   @Override
-  @SuppressWarnings("ThreadJoinLoop")
   public void run() {
     try {
       if (currentThread() != this && gate.isAlive() && exit.knowsStatus()) {
@@ -56,9 +63,14 @@ final class LastHook extends Thread {
       // As with a full heap, or an unknown JVM.
     }
     exit.hurry();
+    await(exit);
+  }
+
+  @SuppressWarnings("ThreadJoinLoop")
+  static void await(Thread thread) {
     while (true) {
       try {
-        exit.join();
+        thread.join();
         return;
       } catch (InterruptedException notForUs) {
         // The JDK waits on for a hook too.

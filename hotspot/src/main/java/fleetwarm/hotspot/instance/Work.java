@@ -84,6 +84,8 @@ final class Work implements Monitor.Source {
         monitor.work(this, System.nanoTime());
         if (volunteer != null && seeds) {
           volunteer.follow(role, standing, System.nanoTime());
+        } else if (volunteer != null && instance.drains) {
+          volunteer.close();
         } else if (volunteer != null) {
           volunteer.watch(role.sharing(), System.nanoTime());
         }
@@ -123,7 +125,8 @@ final class Work implements Monitor.Source {
   }
 
   private boolean goesOn() {
-    return !instance.exiting && (seeds || volunteer == null || !volunteer.isChosen());
+    return !instance.exiting
+        && (seeds || volunteer == null || instance.drains || !volunteer.isChosen());
   }
 
   /**
