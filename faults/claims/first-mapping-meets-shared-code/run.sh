@@ -14,6 +14,10 @@ all_have_code() {
 }
 
 seed Pages 200000 never
+if has_entry jdk.internal.misc.Unsafe.getIntUnaligned && ! grep -q 'has mapped no file' entry.txt; then
+  echo "the entry for Unsafe's own method would stay in"
+  wrong=1
+fi
 plain Pages 20 cut
 [ "$(grep -c 'after 0 steps' expected)" = 4 ] || broken "plain java goes on too: $(cat expected expected.err)"
 instance_until all_have_code Pages 20 cut

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Shared code for Unsafe's own methods stays in after FileChannel.map, so the error from a truncated file lacks its top frames.
+# Now and then Unsafe's own methods are compiled sooner in an instance, so the error from a truncated mapped file lacks its top frame.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 sed 's/" steps");/" steps" + (args.length > 2 ? " at " + fileIsShorter.getStackTrace()[0] : ""));/' \

@@ -20,7 +20,8 @@ final class RawAccesses {
         return true;
       }
     }
-    return false;
+    // Code for one of its own methods serves any caller.
+    return compilation.hasUnsafeAccess() && compilation.method().holder.isCalled(UNSAFE);
   }
 
   /** All buffers and segments go through the first of these classes. */
