@@ -47,7 +47,7 @@ The missing member may have counted the votes, so the others cannot call the ret
 
 ## What it does not do
 
-- An instance of 5a990681 whose connection was closed from its own side looks like one that has ended. So does any whose reset a firewall has forged. One that is silent for an hour, or while its node restarts, is forgotten. Each drops the code when it is back.
+- An instance of 5a990681 whose connection was closed from its own side looks like one that has ended. So does any whose reset a firewall has forged, or whose connection closes during its first download. One that is silent for an hour, or while its node restarts, is forgotten. Each drops the code when it is back.
 - Instances of 5a990681 cannot read the count, so one that misses the whole revocation keeps the code. If it never had a pack, its outbox follows the purge.
 - A member that counted the votes alone says that the build is not revoked, until it has read a voter's log. It has none of the old code.
 - A start that no `--fetch` precedes uses a revoked AOT cache. It would have to wait for a node before the JVM exists.

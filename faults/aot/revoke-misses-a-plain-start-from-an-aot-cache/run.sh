@@ -22,7 +22,10 @@ start_in() {
 }
 
 revoke_the_file() {
-  sleep 8
+  # A JVM without C2 can take long to reach the node. One that never does fails below.
+  deadline=$(($(date +%s) + 120))
+  "$launcher" revoke --timeout 0s "$file" >said 2>&1
+  until [ ! -e "$folder/fleetwarm.aot" ] || [ "$(date +%s)" -gt $deadline ]; do sleep 1; done
   grep -q 'Main source: shared objects file' loads.log || broken "the file is not used: $(cat report fetch.log start.log)"
   "$launcher" revoke --timeout 4s "$file" >said 2>&1
   echo "status $?, the file $([ -e "$folder/fleetwarm.aot" ] && echo stays || echo is deleted)" >got

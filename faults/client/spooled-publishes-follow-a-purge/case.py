@@ -1,6 +1,6 @@
 import time
 
-from rig import Engine, Link, builds, end, local, main, must, need, node, ready, within
+from rig import Engine, Link, builds, end, local, main, must, need, node, ready, tool, within
 
 
 def case():
@@ -17,7 +17,8 @@ def case():
         need(within(20, lambda: seeder.stat("cache_reachable") == 0), "the seeder is not cut off")
         need(seeder(f"publish query {queued} bad") == "queued", "the seeder had no room")
         build = builds(cache)[0]["fingerprint"]
-        must("revoke", "--cache", cache, build)
+        status, said = tool("revoke", "--timeout", "1s", "--cache", cache, build)
+        need(status == 1 and "is saved" in said and "was not seen to end" in said, "revoke missed the seeder: " + said)
         must("revoke", "--lift", "--purge", "--cache", cache, build)
         link.mend()
         need(within(20, lambda: seeder.stat("cache_reachable") == 1), "the seeder is not back")

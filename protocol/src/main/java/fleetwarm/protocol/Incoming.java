@@ -105,6 +105,11 @@ public final class Incoming {
     return callerOf(body);
   }
 
+  /** It grows with each request of that caller. */
+  public long number() {
+    return Sealer.number(body);
+  }
+
   /** The {@link #caller} of a sealed request. */
   public static long callerOf(byte[] frame) {
     return ByteBuffer.wrap(Sealer.nonce(frame)).getLong();

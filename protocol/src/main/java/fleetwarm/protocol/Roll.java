@@ -44,9 +44,16 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
    * @param mayKeepCode whether it may be a KeyedCache of 5a990681, which reports drops that it has
    *     not made
    * @param host its own address, or empty if it is of a release that names none
+   * @param number of the poll, by the instance's own count. A stalled node reads an old one late.
    */
   public record Instance(
-      long id, String state, long silentMs, Contact contact, boolean mayKeepCode, String host) {}
+      long id,
+      String state,
+      long silentMs,
+      Contact contact,
+      boolean mayKeepCode,
+      String host,
+      long number) {}
 
   static Roll read(ByteReader in) {
     Roll roll =
@@ -60,7 +67,8 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
               in.natural(),
               contacts[in.below(contacts.length)],
               Fields.readFlag(in),
-              Phrase.of(in.string())));
+              Phrase.of(in.string()),
+              in.unsigned()));
     }
     return roll;
   }
@@ -74,7 +82,7 @@ public record Roll(Member member, boolean isRevoked, boolean isWhole, List<Insta
     for (Instance each : instances) {
       out.unsigned(each.id()).string(each.state()).unsigned(each.silentMs());
       Fields.writeFlag(out.unsigned(each.contact().ordinal()), each.mayKeepCode());
-      out.string(each.host());
+      out.string(each.host()).unsigned(each.number());
     }
   }
 }

@@ -28,6 +28,8 @@ public final class Sealer {
    */
   private static final long REVISION = 2;
 
+  private static final long FIRST_NS = System.nanoTime();
+
   private static final int VERSION_AT = LENGTH_BYTES;
   private static final int KEY_ID_AT = VERSION_AT + 1;
   private static final int NONCE_AT = KEY_ID_AT + 4;
@@ -52,6 +54,8 @@ public final class Sealer {
   public Sealer(FleetKey fleetKey, long caller) {
     this(fleetKey);
     ByteBuffer.wrap(salt).putLong(caller);
+    // Its numbers go on above the earlier one's, which sealed less than a frame a microsecond.
+    sealed.addAndGet((System.nanoTime() - FIRST_NS) / 1_000);
   }
 
   private Sealer(FleetKey fleetKey, byte[] salt) {

@@ -65,7 +65,8 @@ class DecoderFuzzTest {
                 true,
                 false,
                 List.of(
-                    new Roll.Instance(-3, Census.WARM, 40, Roll.Contact.LOST, true, "10.0.0.7"))),
+                    new Roll.Instance(
+                        -3, Census.WARM, 40, Roll.Contact.LOST, true, "10.0.0.7", 9))),
             new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS),
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),

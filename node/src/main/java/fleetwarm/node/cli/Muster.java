@@ -34,7 +34,12 @@ final class Muster {
   private static final String MAY_KEEP =
       "may embed release 5a990681, whose KeyedCache confirms a drop but keeps the code";
 
-  private record Word(String state, long atMs, boolean hasDropped, Contact contact, String host) {}
+  private record Word(
+      String state, long atMs, boolean hasDropped, Contact contact, String host, long number) {
+    boolean isAfter(Word other) {
+      return number != other.number ? number > other.number : atMs > other.atMs;
+    }
+  }
 
   private final Map<Long, Word> lastWords = new HashMap<>();
   private final Set<Long> heardInRound = new HashSet<>();
@@ -103,8 +108,14 @@ final class Muster {
     }
     lastWords.merge(
         instance.id(),
-        new Word(state, atMs, hasDropped, instance.contact(), canonical(instance.host())),
-        (one, other) -> one.atMs() > other.atMs() ? one : other);
+        new Word(
+            state,
+            atMs,
+            hasDropped,
+            instance.contact(),
+            canonical(instance.host()),
+            instance.number()),
+        (one, other) -> one.isAfter(other) ? one : other);
     if (state.equals(Census.ENDING)) {
       saidGoodbye.add(instance.id());
     }

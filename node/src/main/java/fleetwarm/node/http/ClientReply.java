@@ -68,6 +68,11 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public long number() {
+    return incoming.number();
+  }
+
+  @Override
   public String host() {
     return host;
   }

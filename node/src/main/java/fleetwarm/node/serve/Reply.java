@@ -34,6 +34,11 @@ public interface Reply {
     return false;
   }
 
+  /** See {@link fleetwarm.protocol.Incoming#number}. */
+  default long number() {
+    return 0;
+  }
+
   /** The client's own address, or empty if it names none. */
   default String host() {
     return "";

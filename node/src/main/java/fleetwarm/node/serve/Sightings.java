@@ -49,11 +49,15 @@ final class Sightings {
     String state;
     @Nullable Reply connected;
     final String host;
+    final long number;
     boolean hasTimedOut;
-    boolean hasEnded;
+    boolean endsWithItsConnection;
     long endedAtMs;
 
-    Sighting(String state, long atMs, Reply reply, @Nullable Sighting before) {
+    Sighting(Request.Follow follow, long atMs, Reply reply, @Nullable Sighting before) {
+      String state = follow.state();
+      // Until its first answer a client does not know of a proxy, and so says no goodbye.
+      endsWithItsConnection = follow.cursor().isStart() && state.equals(Census.DOWNLOADING);
       // An exit may outlast its goodbye, and go on polling.
       this.state = before != null && before.state.equals(Census.ENDING) ? Census.ENDING : state;
       this.atMs = atMs;
@@ -62,6 +66,7 @@ final class Sightings {
               && !OF_OLD_RUNTIMES.contains(state)
               && (before == null || before.mayKeepCode);
       host = reply.host();
+      number = reply.number();
       connected = reply;
     }
 
@@ -71,7 +76,7 @@ final class Sightings {
           return Contact.CONNECTED;
         }
         hasTimedOut = connected.hasTimedOut();
-        hasEnded = connected.wasReset() || state.equals(Census.ENDING);
+        endsWithItsConnection |= connected.wasReset() || state.equals(Census.ENDING);
         connected = null;
         endedAtMs = nowMs;
       }
@@ -81,7 +86,7 @@ final class Sightings {
         return Contact.HUNG_UP;
       }
       state = state.equals(Census.REVOKED) || state.equals(Census.ENDING) ? state : "";
-      return hasEnded || host.isEmpty() ? Contact.GONE : Contact.LOST;
+      return endsWithItsConnection || host.isEmpty() ? Contact.GONE : Contact.LOST;
     }
 
     /** One that was silent is not, as the many that move or end would soon crowd it out. */
@@ -96,7 +101,8 @@ final class Sightings {
 
     synchronized Roll.Instance of(long id, long nowMs) {
       Contact contact = contact(nowMs);
-      return new Roll.Instance(id, state, Math.max(0, nowMs - atMs), contact, mayKeepCode, host);
+      return new Roll.Instance(
+          id, state, Math.max(0, nowMs - atMs), contact, mayKeepCode, host, number);
     }
   }
 
@@ -119,7 +125,12 @@ final class Sightings {
     Book book = bookOf(follow.fingerprint());
     Key key = new Key(follow.fingerprint(), reply.caller(), follow.cursor().looksBack());
     if (book.sightings.size() < MOST || book.sightings.containsKey(key)) {
-      book.sightings.put(key, new Sighting(follow.state(), nowMs, reply, book.sightings.get(key)));
+      book.sightings.compute(
+          key,
+          (same, before) ->
+              before != null && before.number > reply.number()
+                  ? before
+                  : new Sighting(follow, nowMs, reply, before));
     } else {
       book.wholeFromMs = nowMs + OVERFLOW_MS;
     }

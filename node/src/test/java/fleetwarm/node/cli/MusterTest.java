@@ -33,11 +33,11 @@ class MusterTest {
   }
 
   private static Roll.Instance word(String state, long silentMs, Contact contact) {
-    return new Roll.Instance(7, state, silentMs, contact, /* mayKeepCode= */ false, "");
+    return new Roll.Instance(7, state, silentMs, contact, /* mayKeepCode= */ false, "", 0);
   }
 
   private static Roll.Instance from(String host, long silentMs, Contact contact) {
-    return new Roll.Instance(7, Census.WARM, silentMs, contact, /* mayKeepCode= */ false, host);
+    return new Roll.Instance(7, Census.WARM, silentMs, contact, /* mayKeepCode= */ false, host, 0);
   }
 
   @Test
