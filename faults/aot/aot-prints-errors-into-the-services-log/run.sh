@@ -1,0 +1,27 @@
+#!/bin/sh
+# With --aot, a service that sends the JVM's warnings somewhere and has --add-opens or ZGC gets errors there that plain java does not print.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/launcher/aot.sh"
+
+# both TITLE OPTION...
+both() {
+  what=$1
+  shift
+  prepare "$@" -jar app1.jar
+  plain "$@" -jar app1.jar
+  timeout 60 "$launcher" java --aot aot -- $jvm "$@" -Xlog:class+load:file=loads.log::filecount=0 -jar app1.jar </dev/null >got 2>got.err
+  echo "exit $?" >>got
+  sed 's/^/stderr: /' expected.err >>expected
+  sed '/^fleetwarm: /d; s/^/stderr: /' got.err >>got
+  compare "$what"
+  used_cache
+}
+opens=--add-opens=java.base/java.lang=ALL-UNNAMED
+both "control: warnings to stderr" -Xlog:disable -Xlog:all=warning:stderr
+both "control: --add-opens" $opens
+end_of_control
+both "warnings to stderr, and --add-opens" -Xlog:disable -Xlog:all=warning:stderr $opens
+both "warnings to stdout with the time, and --add-opens" -Xlog:all=warning:stdout:utctime,level,tags $opens
+jvm="-XX:+UseZGC -Xmx512m"
+both "warnings to stderr, and ZGC" -Xlog:disable -Xlog:all=warning:stderr
+finish
