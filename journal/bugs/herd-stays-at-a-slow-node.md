@@ -1,4 +1,4 @@
-# After an outage, a herd stayed at a slow node
+# Open in part: a herd stays at a slow node
 
 **Found by** a model, by reading. It was a known issue without a case.
 
@@ -10,4 +10,6 @@
 
 **Cost.** One small request more for an instance in a herd whose answer took over 0.25 s, and whose download takes between 0.2 and 1 s. 800 clients of five nodes on one core had their packs in 7.8 to 8.0 s with a first version, and in 7.4 to 8.4 s without. Trusting any answer within 0.3 s as well was left out: with it they made twice the requests. The case fails without the fix.
 
-**Test.** `faults/deadlines/herd-stays-at-a-slow-node`, and `PaceTest`.
+**What stays.** After the outage the packs now take 1.2 to 2.0 s. With no outage they took up to 2.7 s in some runs, as they had taken 2.3 s before the fix. Probably the first answer then takes about half a second, and the second is not twice as quick. That was not traced on idle cores.
+
+**Test.** `PaceTest` holds the fix. `faults/deadlines/herd-stays-at-a-slow-node` is expected to fail in some runs.
