@@ -34,3 +34,15 @@ The same command on payments:
 | Entries installed | 6,411, 6,418, 6,422 | 6,388, 6,373, 6,384 |
 
 No cost shows beyond the noise. A service that maps a file was not timed here.
+
+## An AOT cache on the JDK's archive
+
+The same command with `--starts WARM_AOT`:
+
+| | 5f382f87 | e57f1a70 |
+| --- | --- | --- |
+| Lost capacity, median of five starts (s) | 4.45, 3.12, 2.87 | 4.49, 3.36, 3.85 |
+| The worst start (s) | 4.58, 3.46, 2.88 | 5.03, 3.91, 3.89 |
+| Steady speed (% of plain `java`) | 95.6, 100.6, 101.1 | 94.8, 102.5, 105.5 |
+
+The newer one lost more in every round. Plain `java` lost 30 s beside the older and 37 s beside the newer, so the machine varied too.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# With --aot, a service that sends the JVM's warnings somewhere and has --add-opens or ZGC gets errors there that plain java does not print.
+# With --aot, a service that sends the JVM's warnings somewhere and has ZGC gets errors there that plain java does not print.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/aot.sh"
 

@@ -32,11 +32,13 @@ public class Provider extends FileSystemProvider {
     return jdks.getPath(uri);
   }
 
-  public SeekableByteChannel newByteChannel(Path path, Set<? extends OpenOption> how, FileAttribute<?>... with) throws IOException {
+  public SeekableByteChannel newByteChannel(
+      Path path, Set<? extends OpenOption> how, FileAttribute<?>... with) throws IOException {
     return jdks.newByteChannel(path, how, with);
   }
 
-  public DirectoryStream<Path> newDirectoryStream(Path path, DirectoryStream.Filter<? super Path> filter) throws IOException {
+  public DirectoryStream<Path> newDirectoryStream(
+      Path path, DirectoryStream.Filter<? super Path> filter) throws IOException {
     return jdks.newDirectoryStream(path, filter);
   }
 
@@ -72,19 +74,23 @@ public class Provider extends FileSystemProvider {
     jdks.checkAccess(path, modes);
   }
 
-  public <V extends FileAttributeView> V getFileAttributeView(Path path, Class<V> type, LinkOption... how) {
+  public <V extends FileAttributeView> V getFileAttributeView(
+      Path path, Class<V> type, LinkOption... how) {
     return jdks.getFileAttributeView(path, type, how);
   }
 
-  public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... how) throws IOException {
+  public <A extends BasicFileAttributes> A readAttributes(
+      Path path, Class<A> type, LinkOption... how) throws IOException {
     return jdks.readAttributes(path, type, how);
   }
 
-  public Map<String, Object> readAttributes(Path path, String names, LinkOption... how) throws IOException {
+  public Map<String, Object> readAttributes(Path path, String names, LinkOption... how)
+      throws IOException {
     return jdks.readAttributes(path, names, how);
   }
 
-  public void setAttribute(Path path, String name, Object value, LinkOption... how) throws IOException {
+  public void setAttribute(Path path, String name, Object value, LinkOption... how)
+      throws IOException {
     jdks.setAttribute(path, name, value, how);
   }
 }

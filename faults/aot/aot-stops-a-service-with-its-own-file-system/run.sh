@@ -13,6 +13,5 @@ grep -q 'exit 0' expected || broken "$(cat expected.err)"
 instance - "$@"
 compare "control: its own provider, without --aot"
 end_of_control
-prepare "$@"
 start "its own provider, with --aot" "$@"
 finish

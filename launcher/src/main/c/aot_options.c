@@ -94,6 +94,7 @@ static void note_log(JvmOptions *jvm, const char *option) {
   const char *rest = after(after(option, ':'), ':'), *output = before(rest, ':');
   const char *decorators = before(after(rest, ':'), ':');
   if (MATCHES(output, "", "stdout", "#0")) jvm->output_decorators = decorators;
+  jvm->may_log_archives |= MATCHES(before(after(option, ':'), ':'), "", "all*", "*,all*");
 }
 
 void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
@@ -114,6 +115,7 @@ void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
   if (MATCHES(option, "-agentlib:*", "-agentpath:*", "-Xrun*", "-Xshare:*", "-Xbootclasspath*",
               "--patch-module=*", "--upgrade-module-path=*", "--limit-modules=*", "--source=*",
               "-Djava.system.class.loader=*", "-XX:Shared*File=*", "-XX:*AOT*=*", "-XX:[+-]AOT*") ||
+      MATCHES(option, "-Djava.nio.file.spi.DefaultFileSystemProvider=*") ||
       (MATCHES(option, "-Duser.dir=*") && !is_same_file(value, "."))) {
     jvm->unfit_option = before(before(option, '='), '/');
   } else if (!is_harmless(option)) {

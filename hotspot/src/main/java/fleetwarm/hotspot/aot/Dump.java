@@ -22,9 +22,11 @@ record Dump(Order order, AotFolder folder) {
 
   /** Takes what {@code -XX:DumpLoadedClassList} has written so far. */
   void make(String classes) throws IOException, InterruptedException {
-    String list = Order.encode(choose(classes).getPath());
-    Launcher.Answer dump = new Launcher(order).runJava(onTopOfTheJdks(list));
-    if (dump.output().contains(Preload.NO_ARCHIVE)) {
+    Launcher.Answer dump =
+        wouldLogErrors() ? null : new Launcher(order).runJava(onTopOfTheJdks(choose(classes)));
+    if (dump == null || dump.output().contains(Preload.NO_ARCHIVE)) {
+      // This JVM would run the initializer of a lambda's interface.
+      String list = choose(classes.replaceAll("(?m)^@lambda-proxy .*\\n", ""));
       dump = new Launcher(order).runJava(standingAlone(list));
     }
     String output = dump.output();
@@ -34,19 +36,42 @@ record Dump(Order order, AotFolder folder) {
     }
   }
 
+  /**
+   * On top of the JDK's archive, a JVM logs errors if it has other options for modules than that.
+   */
+  private boolean wouldLogErrors() {
+    List<String> options = order.all("option");
+    return options.contains("-Dfleetwarm.logs=")
+        && (!order.get("module-path").isEmpty()
+            || options.stream().anyMatch(option -> option.startsWith("--")));
+  }
+
   /** A start needs the maker's class path, but not its module path, so our class goes there. */
   private List<String> onTopOfTheJdks(String list) throws IOException {
     List<String> words = command();
     words.removeIf(word -> word.startsWith("--add-modules"));
-    words.add(
-        "-XX:ArchiveClassesAtExit=" + Order.encode(folder.draft().getPath()).replace("%", "%%"));
+    words.add("-XX:ArchiveClassesAtExit=" + Order.encode(folder.draft().getPath()));
     words.add(
         "--module-path=" + Order.encode(PreloadModule.write(folder.draft("preload")).getPath()));
-    words.add("--add-modules=ALL-SYSTEM");
+    words.add("--add-modules=" + String.join(",", systemRoots()));
     words.add("--add-opens=java.base/java.lang.invoke=preload");
     words.add("--add-exports=java.base/jdk.internal.misc=preload");
     words.addAll(List.of("-m", "preload/" + Preload.class.getName(), list));
     return words;
+  }
+
+  /** A class of any further module would be cached in place of its namesake in a jar. */
+  private List<String> systemRoots() {
+    List<String> roots = new ArrayList<>(List.of(order.get("module").split("/", -1)[0]));
+    for (String option : order.all("option")) {
+      if (option.startsWith("--add-modules=")) {
+        roots.addAll(List.of(option.substring(option.indexOf('=') + 1).split(",", -1)));
+      }
+    }
+    roots.removeIf(
+        name -> !name.equals("ALL-SYSTEM") && ModuleFinder.ofSystem().find(name).isEmpty());
+    roots.add("ALL-DEFAULT");
+    return roots;
   }
 
   private List<String> standingAlone(String list) throws IOException {
@@ -84,7 +109,7 @@ record Dump(Order order, AotFolder folder) {
    * are its lambda forms, which would change classes of the JDK that a seeder's code has claims on.
    * Another agent may change the classes of lambdas as the JDK makes them, so then those are too.
    */
-  private File choose(String classes) throws IOException {
+  private String choose(String classes) throws IOException {
     StringBuilder chosen = new StringBuilder();
     copy(Contents.read(new File(order.file("jdk"), "lib/classlist")), List.of("@lambda-"), chosen);
     if (order.get("module-path").isEmpty()) {
@@ -94,7 +119,7 @@ record Dump(Order order, AotFolder folder) {
     }
     File file = folder.draft("cache.list");
     Contents.write(file, chosen.toString());
-    return file;
+    return Order.encode(file.getPath());
   }
 
   /**

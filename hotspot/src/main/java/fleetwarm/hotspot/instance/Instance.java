@@ -326,7 +326,7 @@ public final class Instance implements Runnable {
   /** Any thread may call this. */
   boolean seeds() {
     Options options = given;
-    return isToldToSeed() || (options != null && options.seed);
+    return options == null ? isToldToSeed() : options.seed;
   }
 
   /** For a seeder that finds that it can publish nothing. It tells {@code await} too. */
@@ -442,8 +442,11 @@ public final class Instance implements Runnable {
 
   /** Lets a seeder save its work, and writes the statistics. */
   private void exit() throws InterruptedException {
-    exit = Options.maySeed(words) && !drains ? ExitHook.exit() : null;
-    exiting = true;
+    try {
+      exit = !drains && Options.maySeed(words) ? ExitHook.exit() : null;
+    } finally {
+      exiting = true; // Nothing else ends a wait for room in a full heap.
+    }
     SignOfLife life = awaited;
     if (life != null) {
       life.close();

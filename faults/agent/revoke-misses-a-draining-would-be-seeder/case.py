@@ -1,0 +1,41 @@
+import os
+import sys
+import time
+
+from rig import JVM, Rig, broken, until
+
+BIN = os.environ["JAVA_HOME"] + "/bin/"
+SOURCE = os.path.dirname(os.path.abspath(__file__)) + "/../revoke-misses-a-draining-instance/Till.java"
+TILL = [*JVM, "-cp", "till", "Till"]
+r = Rig(sys.argv[1], nodes=1)
+r.up()
+r.run("keygen", "--reader", "reader.key")
+r.run("-d", "till", SOURCE, launcher=BIN + "javac")
+r.run("java", "--seed", "--name", "till-1", "--", *TILL, "1500")
+
+
+def is_right(*options):
+    child = r.spawn("instance", "java", *options, "--", *TILL, "100000", "slow")
+
+    def has_code():
+        """The traffic is too slow for its own C2."""
+        rows = map(str.split, r.run(str(child.pid), "Compiler.codelist", launcher=BIN + "jcmd")[1].splitlines())
+        return any(row[1:4] == ["4", "0", "Till.basket(I)J"] for row in rows)
+
+    time.sleep(2)
+    until(has_code, 20) or broken("the instance took no code")
+    child.terminate()
+    time.sleep(2)
+    status, said = r.run("revoke", "till-1")
+    time.sleep(3)
+    keeps = has_code()
+    child.poll() is None or broken("the instance has ended")
+    print("==", *options)
+    print(f"expected: status 1, or no shared code\ngot:      status {status}, shared code {keeps}; {said}")
+    child.kill()
+    r.run("revoke", "--lift", "till-1")
+    return status == 1 or not keeps
+
+
+is_right("--key-file", "reader.key") or broken("the control failed")
+sys.exit(int(not all([is_right("--seed", "--key-file", "reader.key"), is_right("--seed", "--program", "Other")])))
