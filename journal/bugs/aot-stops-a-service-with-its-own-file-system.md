@@ -6,7 +6,7 @@
 
 **Cause.** The JDK finds a cached class's source through the file system that is just being made.
 
-**Fix.** That property rules an AOT cache out. So the case no longer prepares one with it, and starts on the control's. It failed in that form before the fix.
+**Fix.** That property rules an AOT cache out. The case failed before the fix.
 
 **Cost.** Such a service has no AOT cache.
 

@@ -13,5 +13,6 @@ grep -q 'exit 0' expected || broken "$(cat expected.err)"
 instance - "$@"
 compare "control: its own provider, without --aot"
 end_of_control
+prepare "$@"
 start "its own provider, with --aot" "$@"
 finish
