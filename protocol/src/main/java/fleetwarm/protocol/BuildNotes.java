@@ -49,12 +49,16 @@ public record BuildNotes(List<Note> notes) {
     notes = List.copyOf(kept);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private static void keep(Note.Kind kind, Set<Note> sorted, List<Note> kept) {
     Set<String> topics = new HashSet<>();
     Set<String> finished = new HashSet<>();
     List<Note> reserved = kind == Note.Kind.RUN ? unseeded(sorted) : new ArrayList<>();
     for (Note note : sorted) {
-      reserved.remove(note);
+      // They are in the same order. A record's equals would make the agent load the JDK's classes.
+      if (!reserved.isEmpty() && reserved.get(0) == note) {
+        reserved.remove(0);
+      }
       if (note.kind() == kind
           && kept.size() + reserved.size() < MAX_NOTES
           && topics.size() + reserved.size() < (kind == Note.Kind.RUN ? MAX_RUNS : mostOf(kind))
