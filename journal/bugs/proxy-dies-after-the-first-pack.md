@@ -1,19 +1,13 @@
-# proxy-dies-after-the-first-pack (open)
+# `revoke` missed an instance whose proxy died after the first pack
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** If a proxy dies just after an instance's first pack, revoke takes the warm instance to have ended, and exits with 0.
+**Showed as.** `revoke` exited with 0 while the instance ran the code.
 
-Class: W (a false success of revoke)
+**Cause.** [Another fix](brief-instance-behind-a-proxy-fails-revoke.md) took the end of a first poll for the instance's end.
 
-Takes: a fault: a proxy that has passed an instance's first pack dies before the next request, and stays away
+**Fix.** That fix is undone, since a false success is worse than a false failure. The case failed before.
 
-Promise: docs/runbook.md, `revoke` exits with 0 only if every instance has confirmed. docs/network.md excepts a connection that closes during the first download; here the instance has the pack and runs its code.
+**Cost.** Its two cases are open again.
 
-Shows: `revoke` says "0 of 0 instances" and exits with 0. Before c7d96013 it exited with 1.
-
-Cause: `Sightings` takes any close after a first request for the instance's end, whether or not the node has answered it with code.
-
-**Fix.** None yet.
-
-**Test.** `faults/client/proxy-dies-after-the-first-pack`, which is expected to fail.
+**Test.** `faults/client/proxy-dies-after-the-first-pack`.

@@ -11,6 +11,7 @@ public class Till extends Thread {
   }
 
   public static void main(String[] args) throws Exception {
+    OutOfMemoryError.class.getName(); // A full heap could not resolve it.
     fills = args[1].equals("fills");
     Runtime.getRuntime().addShutdownHook(new Till());
     for (int i = Integer.parseInt(args[0]); i > 0; i--) {
@@ -30,8 +31,13 @@ public class Till extends Thread {
     } catch (InterruptedException e) {
       return;
     }
-    while (fills) {
-      gathered = new Object[] {gathered};
+    // The agent frees its tables after the first error, so one would leave room.
+    for (int errors = 0; fills && errors < 6; ) {
+      try {
+        gathered = new Object[] {gathered};
+      } catch (OutOfMemoryError full) {
+        errors++;
+      }
     }
   }
 }

@@ -58,7 +58,7 @@ final class Warmth {
     if (revoked) {
       return Census.REVOKED;
     } else if (meters.bootNs == 0) {
-      return Census.DOWNLOADING;
+      return "downloading the pack";
     }
     return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);
   }

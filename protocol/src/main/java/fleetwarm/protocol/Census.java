@@ -19,9 +19,6 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** It has heard that its build is revoked, and runs no shared code. */
   public static final String REVOKED = "revoked, and runs no shared code";
 
-  /** It has yet to get its first pack. */
-  public static final String DOWNLOADING = "downloading the pack";
-
   /** Its process is exiting, or has closed its client. */
   public static final String ENDING = "ending";
 

@@ -51,13 +51,11 @@ final class Sightings {
     final String host;
     final long number;
     boolean hasTimedOut;
-    boolean endsWithItsConnection;
+    boolean hasEnded;
     long endedAtMs;
 
     Sighting(Request.Follow follow, long atMs, Reply reply, @Nullable Sighting before) {
       String state = follow.state();
-      // Until its first answer a client does not know of a proxy, and so says no goodbye.
-      endsWithItsConnection = follow.cursor().isStart() && state.equals(Census.DOWNLOADING);
       // An exit may outlast its goodbye, and go on polling.
       this.state = before != null && before.state.equals(Census.ENDING) ? Census.ENDING : state;
       this.atMs = atMs;
@@ -76,7 +74,7 @@ final class Sightings {
           return Contact.CONNECTED;
         }
         hasTimedOut = connected.hasTimedOut();
-        endsWithItsConnection |= connected.wasReset() || state.equals(Census.ENDING);
+        hasEnded = connected.wasReset() || state.equals(Census.ENDING);
         connected = null;
         endedAtMs = nowMs;
       }
@@ -86,7 +84,7 @@ final class Sightings {
         return Contact.HUNG_UP;
       }
       state = state.equals(Census.REVOKED) || state.equals(Census.ENDING) ? state : "";
-      return endsWithItsConnection || host.isEmpty() ? Contact.GONE : Contact.LOST;
+      return hasEnded || host.isEmpty() ? Contact.GONE : Contact.LOST;
     }
 
     /** One that was silent is not, as the many that move or end would soon crowd it out. */
