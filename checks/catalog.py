@@ -75,7 +75,7 @@ def on_other_jdks(jobs: list[Job]) -> list[Job]:
 def suites() -> list[Job]:
     return [
         Job("scripts", "lint", [str(ROOT / "checks/lint")]),
-        Job("scripts", "runner", ["python3", "-B", "-m", "unittest", "checks.test_runner"]),
+        Job("scripts", "runner", ["python3", "-B", "-m", "unittest", "checks.test_runner", "checks.test_account"]),
         maven("unit", "--fail-at-end", "package"),
         maven("integration", "-Dquick", "-Psamples,integration-only", "verify"),
     ]

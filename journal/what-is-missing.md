@@ -1,6 +1,6 @@
 # What is missing
 
-[The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
+[The known issues](../README.md#known-issues) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
 
 **More bugs.** Every group of model testers has found new ones, and so has each large rollout. Most of the latest changes had [one reviewer](reviews), who often only read them. The agent still lives inside the service's JVM, and loads some of the JDK's classes there.
 
