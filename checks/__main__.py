@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from checks import ROOT, catalog, costs, report, schedule
+from checks import ROOT, catalog, cores, costs, report, schedule
 from checks.job import Job, Outcome
 
 # The tests have deadlines, so the rest of the cores stays free for their bursts.
@@ -18,11 +18,11 @@ FIRST_PORT, MOST_SLOTS = 16_400, 40
 
 
 def room() -> schedule.Room:
-    cores = len(os.sched_getaffinity(0))
+    count = len(os.sched_getaffinity(0))
     first_port = int(os.environ.get("FIRST_PORT", FIRST_PORT))
     if "JOBS" in os.environ:
-        return schedule.Room(float("inf"), int(os.environ["JOBS"]), first_port)
-    return schedule.Room(BUSY_SHARE * cores, min(MOST_SLOTS, cores * 4 // 3), first_port)
+        return schedule.Room(float("inf"), int(os.environ["JOBS"]), first_port, cores.Slack())
+    return schedule.Room(BUSY_SHARE * count, min(MOST_SLOTS, count * 4 // 3), first_port, cores.Slack())
 
 
 def main() -> bool:

@@ -8,6 +8,7 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from checks import cores
 from checks.costs import Cost
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -17,6 +18,8 @@ PR_SET_CHILD_SUBREAPER = 36
 class Outcome:
     status: int
     cost: Cost
+    # The share of the cores' time that the host took away meanwhile.
+    stolen: float
 
 
 @dataclass(eq=False)
@@ -38,7 +41,7 @@ class Job:
         """Runs in a process group of its own, which ends with it."""
         # Orphans come to this process, so that their CPU time can be counted.
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-        start = time.monotonic()
+        start, ticks = time.monotonic(), cores.ticks()
         with log.open("wb") as output:
             self.process = process = subprocess.Popen(
                 ["timeout", "--foreground", "-k", "20", str(self.limit_s), "env", "--default-signal", *self.command],
@@ -57,7 +60,8 @@ class Job:
             while True:
                 usage = os.wait4(-process.pid, 0)[2]
                 cpu_s += usage.ru_utime + usage.ru_stime
-        return Outcome(process.returncode, Cost(time.monotonic() - start, cpu_s))
+        spent = cores.ticks() - ticks
+        return Outcome(process.returncode, Cost(time.monotonic() - start, cpu_s), spent.stolen / max(spent.all, 1))
 
     def send(self, number: signal.Signals) -> None:
         if process := self.process:

@@ -23,6 +23,8 @@ def output(job: Job, logs: Path) -> str:
 
 def one(job: Job, outcome: Outcome, logs: Path) -> None:
     took = f"{outcome.cost.wall_s:.0f} s, {outcome.cost.cpu_s:.0f} s of CPU"
+    if outcome.stolen >= 0.01:
+        took += f", {outcome.stolen:.0%} of the machine's time stolen"
     line = f"{mark(job, outcome):6} {verdict(outcome):6} {job.area}/{job.name} ({took})"
     print(line, *MAVEN_TOTALS.findall(output(job, logs)), sep="\n", flush=True)
 
@@ -33,6 +35,8 @@ def summary(outcomes: dict[Job, Outcome], logs: Path) -> bool:
     reported = [verdict(outcome) for job, outcome in outcomes.items() if mark(job, outcome) == "open"]
     for job in failed:
         print(f"== {job.name}", *output(job, logs).splitlines()[-80:], sep="\n")
+    for job in failed:
+        one(job, outcomes[job], logs)
     print(f"Logs are in {logs}")
     print(
         f"Of the open cases, {reported.count('wrong')} went wrong as expected, {reported.count('right')} were right,",

@@ -1,9 +1,10 @@
 """Starts the longest jobs first, and only as many as leave the cores some slack.
 
-Most jobs mostly wait, so their number says little about the load. Their measured CPU time does.
+Most jobs mostly wait, so their number says little about the load. Their measured CPU time does, but only on a
+machine like the one that measured it. So the kernel is asked too, once half of the room is taken.
 """
 import signal
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +15,7 @@ from checks.job import Job, Outcome
 PORTS_PER_JOB = 400
 # A job is busiest while its JVMs start, so no two jobs start together.
 START_GAP_S = 0.5
+LEAST_SLACK = 0.15
 
 
 @dataclass(frozen=True)
@@ -21,6 +23,7 @@ class Room:
     cores: float
     slots: int
     first_port: int
+    slack: Callable[[], float]
 
 
 def run(jobs: list[Job], costs: dict[str, Cost], room: Room, logs: Path) -> Generator[tuple[Job, Outcome], None, None]:
@@ -35,7 +38,8 @@ def run(jobs: list[Job], costs: dict[str, Cost], room: Room, logs: Path) -> Gene
 
     def fits(job: Job) -> bool:
         cores = cost(job).cores + sum(cost(other).cores for other, _ in running.values())
-        return not running or (not job.is_alone and cores <= room.cores)
+        allowed = room.cores if room.slack() >= LEAST_SLACK else room.cores / 2
+        return not running or (not job.is_alone and cores <= allowed)
 
     with ThreadPoolExecutor(room.slots) as pool:
         try:

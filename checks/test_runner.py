@@ -16,8 +16,8 @@ class RunnerTest(unittest.TestCase):
     def job(self, name, script, **options):
         return Job("area", name, ["sh", "-c", f"cd {self.logs}; {script}"], **options)
 
-    def outcomes(self, *jobs, costs={}, cores=100):
-        return dict(schedule.run(list(jobs), costs, schedule.Room(cores, 4, 1000), self.logs))
+    def outcomes(self, *jobs, costs={}, cores=100, slack=1):
+        return dict(schedule.run(list(jobs), costs, schedule.Room(cores, 4, 1000, lambda: slack), self.logs))
 
     def summary(self, *jobs):
         with contextlib.redirect_stdout(io.StringIO()) as printed:
@@ -41,6 +41,12 @@ class RunnerTest(unittest.TestCase):
         jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo ends >>order") for name in ("short", "long")]
         self.outcomes(*jobs, costs={"short": Cost(5, 10), "long": Cost(50, 200)}, cores=3)
         self.assertEqual((self.logs / "order").read_text().split(), ["long", "ends", "short", "ends"])
+
+    def test_run_takes_only_half_of_the_room_on_a_busy_machine(self):
+        meets = "touch {0}; until [ -e a ] && [ -e b ]; do sleep 0.1; done; sleep 2; touch ended"
+        jobs = [self.job(name, meets.format(name), limit_s=60) for name in "ab"] + [self.job("c", "[ -e ended ]")]
+        outcomes = self.outcomes(*jobs, costs={"a": Cost(9, 9), "b": Cost(9, 9), "c": Cost(5, 5)}, cores=4, slack=0)
+        self.assertEqual([outcome.status for outcome in outcomes.values()], [0, 0, 0])
 
     def test_run_keeps_jobs_that_are_alone_for_last_and_apart(self):
         jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo . >>order", is_alone=name != "a") for name in "abc"]
