@@ -8,7 +8,7 @@
 
 **Fix.** A node's status says of each retired build whether it knows its code. If no member does, the service keeps one more release. The case failed before the fix.
 
-**Limit.** Rollbacks to two such releases in a row, each with other options, still cost the newest. Stamps on a surviving build would be replicated and close that. They were not built, as each drop would have to move them on.
+**Limit.** Rollbacks to two such releases in a row, each with other options, still cost the newest, until [a later fix](two-rollbacks-expire-the-newest-release.md).
 
 **Cost.** Such a service keeps two releases for good. Each retired build takes 20 bytes more of a status.
 

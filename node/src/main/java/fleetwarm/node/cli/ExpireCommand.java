@@ -68,7 +68,11 @@ final class ExpireCommand implements Callable<Integer> {
       Policy applied = unknown.isEmpty() ? policy : policy.withoutLineForOthers();
       Expiry expiry = new Expiry(applied, running(admin, survey), System.currentTimeMillis());
       List<Build> chosen =
-          lostUses.choose(survey, gapMs -> expiry.choose(builds, gapMs), command.getErr());
+          lostUses.choose(
+              survey,
+              gapMs -> expiry.choose(builds, gapMs),
+              expiry.chooseIgnoringLosses(builds),
+              command.getErr());
       unknown.forEach(
           service ->
               command

@@ -11,7 +11,15 @@ import java.util.Set;
 record Expiry(Policy policy, Set<Hash> running, long nowMs) {
   /** Takes all builds, the last used first. Any of them may have been used up to the gap. */
   List<Build> choose(List<Build> builds, long gapMs) {
-    Set<Hash> newest = Newest.among(builds);
+    return choose(builds, gapMs, Newest.among(builds, Integer.MAX_VALUE));
+  }
+
+  /** Goes by what the present members know, and allows for one rollback to a forgotten release. */
+  List<Build> chooseIgnoringLosses(List<Build> builds) {
+    return choose(builds, 0, Newest.among(builds, 1));
+  }
+
+  private List<Build> choose(List<Build> builds, long gapMs, Set<Hash> newest) {
     Lineages lineages = new Lineages(/* isOneService= */ false, gapMs);
     List<Build> chosen =
         new ArrayList<>(

@@ -24,16 +24,22 @@ import java.util.stream.Stream;
 final class Newest {
   private Newest() {}
 
-  /** Takes all builds, the last used first. */
-  static Set<Hash> among(List<Build> all) {
+  /**
+   * Takes all builds, the last used first.
+   *
+   * @param mostRollbacks how many of an owner's forgotten releases may have come back in a row
+   */
+  static Set<Hash> among(List<Build> all, int mostRollbacks) {
+    Map<String, Integer> forgotten = forgottenByOwner(all);
+    forgotten.replaceAll((owner, count) -> Math.min(count, mostRollbacks));
     List<Build> builds = withCode(all);
     Set<Hash> newest = new HashSet<>(undated(builds));
     newest.addAll(last(builds, build -> build.notes().order(Milestone.NAMED)));
     newest.addAll(last(builds, build -> build.notes().order(Milestone.SEEDED)));
-    newest.addAll(lastSaved(all, build -> build.notes().order(Milestone.SAVED)));
+    newest.addAll(lastSaved(builds, forgotten, build -> build.notes().order(Milestone.SAVED)));
     newest.addAll(last(builds, build -> build.notes().lastNamedAtS()));
     newest.addAll(last(builds, Newest::lastTurn));
-    newest.addAll(lastSaved(all, build -> build.notes().firstSavedAtS()));
+    newest.addAll(lastSaved(builds, forgotten, build -> build.notes().firstSavedAtS()));
     List<Build> finished =
         builds.stream().filter(build -> build.notes().seededPercent() == 100).toList();
     newest.addAll(last(finished, build -> build.notes().order(Milestone.SEEDED)));
@@ -55,6 +61,16 @@ final class Newest {
         .toList();
   }
 
+  /** Counts the retired builds whose code no member knows. */
+  private static Map<String, Integer> forgottenByOwner(List<Build> builds) {
+    Map<String, Integer> counts = new HashMap<>();
+    builds.stream()
+        .filter(build -> build.epoch() > 0 && build.entries() == 0)
+        .filter(build -> build.notes().order(Milestone.RETURNED) == 0)
+        .forEach(build -> counts.merge(Scope.ownerOf(build.fingerprint()), 1, Integer::sum));
+    return counts;
+  }
+
   private static List<Build> withCode(List<Build> builds) {
     return builds.stream()
         .filter(build -> build.entries() > 0 && !Attachments.isAttachment(build))
@@ -68,17 +84,10 @@ final class Newest {
   /**
    * The build that was saved last may hold an old release: on another kind of JVM, or seeded again
    * after it was retired. So the last release that is known to be new counts too, with all that
-   * came after it. If no member knows the code of some retired build, the last may be that release,
-   * so the one before it counts as well.
+   * came after it. Each forgotten build may be one that looks new, so one more counts for each.
    */
-  private static List<Hash> lastSaved(List<Build> all, ToLongFunction<Build> date) {
-    List<Build> builds = withCode(all);
-    Set<String> forgetful =
-        all.stream()
-            .filter(build -> build.epoch() > 0 && build.bytes() == 0)
-            .filter(build -> build.notes().order(Milestone.RETURNED) == 0)
-            .map(build -> Scope.ownerOf(build.fingerprint()))
-            .collect(Collectors.toSet());
+  private static List<Hash> lastSaved(
+      List<Build> builds, Map<String, Integer> forgotten, ToLongFunction<Build> date) {
     Map<List<String>, Long> debuts = new HashMap<>();
     Set<List<String>> returned = new HashSet<>();
     for (Build build : builds) {
@@ -90,7 +99,7 @@ final class Newest {
     List<Hash> last = last(builds, date);
     Lineages lineages = new Lineages(/* isOneService= */ false);
     for (Build build : latestFirst(builds, each -> debuts.getOrDefault(releaseOf(each), 0L))) {
-      int places = forgetful.contains(Scope.ownerOf(build.fingerprint())) ? 2 : 1;
+      int places = 1 + forgotten.getOrDefault(Scope.ownerOf(build.fingerprint()), 0);
       if (returned.contains(releaseOf(build))
           ? lineages.wouldKeep(build, places)
           : lineages.keeps(build, places)) {

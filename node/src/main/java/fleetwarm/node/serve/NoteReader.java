@@ -240,7 +240,7 @@ final class NoteReader {
         notes.addAll(Stamps.orderOf(listings));
       }
     }
-    if (build.entries() == 0 && RetiredReleases.sawTheEndOf(shelf, id.fingerprint())) {
+    if (build.entries() <= count && RetiredReleases.sawTheEndOf(shelf, id.fingerprint())) {
       notes.add(WAS_RETIRED);
     }
     BuildNotes kept = new BuildNotes(notes);

@@ -5,6 +5,7 @@ import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Scope;
 
 /**
@@ -14,10 +15,11 @@ import fleetwarm.protocol.Scope;
 final class RetiredReleases {
   private RetiredReleases() {}
 
-  static void add(Store store, Holding build, String code) {
+  static void add(Store store, Holding build, NodeStatus.Build status) {
     Hash fingerprint = build.id().fingerprint();
-    if (build.entries() > 0) {
-      store.writeNote(nameOf(fingerprint, code), new byte[] {1});
+    // Notes alone do not tell which code an earlier epoch had.
+    if (status.entries() > 0 || (build.entries() > 0 && status.epoch() == 0)) {
+      store.writeNote(nameOf(fingerprint, status.notes().code()), new byte[] {1});
       store.writeNote(nameOf(fingerprint, fingerprint.toString()), new byte[] {1});
     }
   }

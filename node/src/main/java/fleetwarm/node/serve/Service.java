@@ -89,9 +89,7 @@ public final class Service {
         .withStore(
             store ->
                 store.onDrop(
-                    build ->
-                        RetiredReleases.add(
-                            store, build, notes.status(build, 0, 0).notes().code())));
+                    build -> RetiredReleases.add(store, build, notes.status(build, 0, 0))));
     revocations = new Revocations(shop.shelf());
     readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
     hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());

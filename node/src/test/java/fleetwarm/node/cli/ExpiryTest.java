@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import java.io.IOException;
@@ -109,6 +110,25 @@ class ExpiryTest {
     assertThat(Attachments.goingWith(List.of(builds.get(3)), builds))
         .map(Build::fingerprint)
         .containsExactly(ofOld);
+  }
+
+  @Test
+  void choose_forgottenBuilds_keepsOneMoreOfTheirServiceForEach() throws IOException {
+    for (int age = 1; age <= 4; age++) {
+      add("pay", age, age, "pay-" + age);
+      add("shop", age, age, "shop-" + age);
+    }
+    addRetired("pay");
+    addRetired("pay", new Note(Note.Kind.REVOKED, "", 1));
+    addRetired("pay", new Note(Note.Kind.ORDER, Milestone.RETURNED.name(), 1));
+    assertThat(expired("* unused-for 0s"))
+        .containsExactlyInAnyOrder("pay-4", "shop-2", "shop-3", "shop-4");
+  }
+
+  private void addRetired(String service, Note... notes) {
+    Hash fingerprint = add(service, 9, 0, "");
+    BuildNotes told = new BuildNotes(List.of(notes));
+    builds.set(builds.size() - 1, new Build(fingerprint, 1, 0, told.revoked() ? 1 : 0, 0, 0, told));
   }
 
   private static Note attachedTo(Hash build) {
