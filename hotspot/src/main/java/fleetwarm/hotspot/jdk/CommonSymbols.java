@@ -155,6 +155,8 @@ public class CommonSymbols {
   public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
       "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
   public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
+  public static final String JAVA_THREAD_SECURITY_GET_CALLER_CLASS =
+      "_ZN10JavaThread25security_get_caller_classEi";
   public static final String JAVA_THREAD_SUSPEND = "_ZN10JavaThread12java_suspendE*";
   public static final String JAVA_THREAD_THREAD_OBJ = "_ZNK10JavaThread9threadObjEv";
   public static final String JAVA_THREAD_VTABLE = "_ZTV10JavaThread";
