@@ -34,6 +34,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [The classes and names that the agent brings](agents-classes-and-names.md)
 - [A compiled launcher](compiled-launcher.md)
 - [What the redesigns after ad5bf258 cost](cost-of-the-redesigns.md)
+- [What the fixes after e0f0cbc cost](cost-of-earlier-fixes.md)
 - [What the fixes after 5a990681 cost](cost-of-the-fixes.md)
 - [The seeder profiles before it compiles](profile-first.md)
 - [Folding statics again](folding-statics.md)
@@ -167,7 +168,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## Bugs
 
-[`bugs/`](bugs) has a file for each bug that was fixed or looked into. [Stricter claims](stricter-claims.md) and [stricter secrets](stricter-secrets.md) have what those fixes cost, and [one page](cost-of-the-fixes.md) has the cost of all.
+[`bugs/`](bugs) has a file for each bug that was fixed or looked into. [Stricter claims](stricter-claims.md) and [stricter secrets](stricter-secrets.md) have what those fixes cost. Two pages have the cost of all fixes, [after e0f0cbc](cost-of-earlier-fixes.md) and [after 5a990681](cost-of-the-fixes.md).
 
 [`reviews/`](reviews) has what a model that did not write a redesign tried against it, and its verdict on each changed fault test.
 

@@ -150,7 +150,7 @@ fleetwarm lab bench java --service NAME --cores 3-7 --at-once 5 --spare-cores 0-
 | Documents | 58.4 | 6.1 | 4.7 to 6.8, **one infinite** | 9.5 | **91.0%** | 86 to 97 |
 | Shop | 249 | 24.2 | 19.8 to 30.5 | 10.3 | **92.9%** | 92 to 96 |
 
-Against its own steady speed, a warm start of payments lost 7.7 to 9.6 s at abf27df. [The journal](cost-of-the-fixes.md) has the runs that alternated with e0f0cbc, some of them worse.
+Against its own steady speed, a warm start of payments lost 7.7 to 9.6 s at abf27df. [The journal](cost-of-earlier-fixes.md) has the runs that alternated with e0f0cbc, some of them worse.
 
 ## Older releases
 

@@ -9,7 +9,7 @@
 **Fix.** Where a compile has met a handler, such a trap drops the code after a few faults, as a rare fault's does in any JVM. An instance then leaves the method to its own compilers.
 A seeder whose method has lost its code at one instruction three times compiles it as plain `java` does, and that code is refused.
 
-**Cost.** An instance compiles such methods itself. [Measured with the other fixes](../cost-of-the-fixes.md).
+**Cost.** An instance compiles such methods itself. [Measured with the other fixes](../cost-of-earlier-fixes.md).
 
 **What failed.** Doing so for code with no handler too left `first-exception-has-no-message` without an entry. There the frame ends with the fault, so it need not.
 

@@ -4,4 +4,6 @@
 
 No tester found this. A model wrote the case to keep a change from bringing it. [The change has its own page](full-job-quota-blocks-helm.md).
 
+**Cost.** The case has no fix of its own, and so no cost.
+
 **Test.** `faults/cluster/failed-removal-outlives-the-next-helm-command`.

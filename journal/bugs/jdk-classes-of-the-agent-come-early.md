@@ -14,7 +14,7 @@ Some of those classes also bring names, such as `getDepth`, and reflection may l
 
 
 
-**Cause.** The agent runs on those classes. [The journal](../../../journal/agents-classes-and-names.md) has what was tried.
+**Cause.** The agent runs on those classes. [The journal](../agents-classes-and-names.md) has what was tried.
 
 **Fix.** None yet.
 

@@ -8,7 +8,7 @@ Rank 3. Promise: an instance's outputs are those of plain `java`. It takes a ser
 
 
 
-Cause: C2's small frames are there from the first call, and threads have twice their stack. [The journal](../../../journal/stack-depth.md#a-recursion-that-finishes) says why no change can close this.
+Cause: C2's small frames are there from the first call, and threads have twice their stack. [The journal](../stack-depth.md#a-recursion-that-finishes) says why no change can close this.
 
 **Fix.** None yet.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A method that calls one of its own name and descriptor gets no second chance.
 
-**Cost.** Such methods, and wrappers like them, go to the local C2 after one loss. [Measured with the other fixes](../cost-of-the-fixes.md).
+**Cost.** Such methods, and wrappers like them, go to the local C2 after one loss. [Measured with the other fixes](../cost-of-earlier-fixes.md).
 
 **Left.** [A recursion through two methods](mutual-recursion-overflows-after-reinstall.md), which is fixed too, and [the first trap](first-trap-overflows-a-recursion.md).
 

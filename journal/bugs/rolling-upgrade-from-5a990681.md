@@ -4,4 +4,6 @@
 
 No tester found this. A model wrote the case to keep a change from bringing it.
 
+**Cost.** The case has no fix of its own, and so no cost.
+
 **Test.** `faults/keys/rolling-upgrade-from-5a990681`.
