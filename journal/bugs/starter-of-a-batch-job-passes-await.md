@@ -1,19 +1,15 @@
-# starter-of-a-batch-job-passes-await (open)
+# The starter of a batch job passed `await`
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** If a seeder with --batch has another JVM do the job and waits for it, await passes though none of the job's code is shared.
+**Showed as.** A seeder with `--batch` had another JVM do the job, and waited for it. `await` passed, though none of the job's code was shared.
 
-Class: W (a false success of await)
+**Cause.** The seeder looked for other JVMs only at its final note, when the job's had ended.
 
-Takes: plain use: `--batch` on a starter that has some hot code, runs the job in another JVM, and waits for it
+**Fix.** While it waits for its evidence and has a child, it looks up to four times a second, and adds up the time of the JVMs that it sees. A final note at its exit goes by that sum. With `--batch`, other process groups count too, as `timeout` makes one.
 
-Promise: docs/deploys.md, `await` fails if the seeder has started another JVM and has used less CPU time than that.
+**Not chosen.** The kernel's sum for ended children (`cutime`) does not say what they were, so a job that runs a compressor would fail.
 
-Shows: `await` exits with 0, and the job has no code. The child has used six times the starter's CPU time.
+**Cost.** Up to a twentieth of a core in a seeder that has children. A JVM's time after the last look is not counted.
 
-Cause: `ChildJvms` sees only processes that still run, and a batch job's child has ended before the final note. The time of the children that were waited for (`cutime`, `cstime`) is not read.
-
-**Fix.** None yet.
-
-**Test.** `faults/seeding/starter-of-a-batch-job-passes-await`, which is expected to fail.
+**Test.** `faults/seeding/starter-of-a-batch-job-passes-await`, which failed before the fix. Its control now runs a busy tool that is no JVM.

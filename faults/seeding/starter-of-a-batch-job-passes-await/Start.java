@@ -1,3 +1,5 @@
+import java.util.List;
+
 /** Has a little hot code of its own, and then runs the job, here or in another JVM. */
 public class Start {
   static long scanned;
@@ -13,11 +15,17 @@ public class Start {
       }
     }
     if (args[0].equals("here")) {
+      // A tool that is no JVM may use more time than the job.
+      new ProcessBuilder("sh", "-c", "ulimit -t 10; while :; do :; done").start().waitFor();
       Job.workUntil(cpuMs(ProcessHandle.current()) + 2_000);
       return;
     }
     String java = System.getProperty("java.home") + "/bin/java";
     ProcessBuilder job = new ProcessBuilder(java, "-Xmx64m", "-cp", "classes", "Start$Job");
+    job.command().add("" + ProcessHandle.current().pid());
+    if (args[0].equals("in-a-group")) {
+      job.command().addAll(0, List.of("timeout", "900"));
+    }
     System.exit(job.inheritIO().start().waitFor());
   }
 
@@ -41,7 +49,10 @@ public class Start {
     }
 
     public static void main(String[] args) {
-      workUntil(6 * cpuMs(ProcessHandle.current().parent().get()));
+      ProcessHandle starter = ProcessHandle.of(Long.parseLong(args[0])).get();
+      workUntil(6 * cpuMs(starter));
+      // On a busy machine, the starter has used more meanwhile.
+      workUntil(2 * cpuMs(starter) + 5_000);
     }
   }
 }

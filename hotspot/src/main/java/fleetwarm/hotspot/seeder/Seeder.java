@@ -72,6 +72,7 @@ public final class Seeder implements Role, Observer<World> {
   private final Thread thread;
   private final Witness witness;
   private final AotTraining aot;
+  private final ChildJvms children;
   private final Ending ending = new Ending();
   private final Survey survey = new Survey();
   private final BitSet unsaved = new BitSet();
@@ -97,6 +98,7 @@ public final class Seeder implements Role, Observer<World> {
     thread.start();
     witness = new Witness(setup.evidence, setup.java, sharing, standing);
     aot = new AotTraining(setup.build, setup.config, setup.log);
+    children = new ChildJvms(/* countsOtherGroups= */ setup.evidence.isBatch());
   }
 
   @Override
@@ -127,6 +129,7 @@ public final class Seeder implements Role, Observer<World> {
 
   @Override
   public void hasHadTraffic() {
+    children.ignoreOtherGroups();
     aot.begin();
   }
 
@@ -146,6 +149,9 @@ public final class Seeder implements Role, Observer<World> {
       sharing.shrink();
       aot.reap();
       checkHealth(nowNs);
+      if (standing.isOpen() && !setup.evidence.source().isEmpty()) {
+        children.watch(nowNs);
+      }
       if (thread.isAlive() && !reader.isFinishing()) {
         publish(survey.draw(/* isLast= */ isDrained && !hasLastMap), nowNs);
         hasLastMap |= isDrained;
@@ -206,9 +212,10 @@ public final class Seeder implements Role, Observer<World> {
       standing.reach(State.FAILED, STOPPED);
     } else if (!askedToDrain && !reader.drains) {
       askedToDrain = true;
+      children.ignoreOtherGroups();
       reader.drains = true;
     } else if (aot.isDone() && isDrained && isSaved && !setup.estate.isBusy()) {
-      reportFinal(evidence);
+      reportFinal(evidence, children.runningCpuNs());
     } else if (sharing.hasLostPublishes()) {
       standing.reach(State.FAILED, "not all of its code could be saved");
     }
@@ -264,6 +271,7 @@ public final class Seeder implements Role, Observer<World> {
 
   @Override
   public void finish(Exit exit) throws InterruptedException {
+    children.ignoreOtherGroups();
     boolean succeeds = ending.isSuccess(exit);
     boolean leaves = succeeds && setup.evidence.mayBeAnotherProgram();
     String evidence = "";
@@ -330,12 +338,12 @@ public final class Seeder implements Role, Observer<World> {
     } else if (setup.evidence.isBatch() && !reader.sawServiceCode) {
       standing.reach(State.FAILED, "it exited with 0, but none of its own code was hot");
     } else {
-      reportFinal(evidence);
+      reportFinal(evidence, children.allCpuNs());
     }
   }
 
-  private void reportFinal(String evidence) {
-    if (ChildJvms.cpuNs() >= (reader.sawServiceCode ? CpuTime.ofProcessNs() : 0)) {
+  private void reportFinal(String evidence, long otherJvmsNs) {
+    if (otherJvmsNs >= (reader.sawServiceCode ? CpuTime.ofProcessNs() : 0)) {
       standing.reach(
           State.FAILED,
           "it has started another JVM, which has done most of the work and runs as plain java."

@@ -29,6 +29,14 @@ public final class Linux {
   static final int EINPROGRESS = 115;
 
   private static final int GETPID = 39;
+  private static final int GETPGRP = 111;
+  private static final int WAITID = 247;
+  private static final int P_ALL = 0;
+  private static final int P_PGID = 2;
+
+  /** WEXITED, WNOHANG and WNOWAIT. */
+  private static final int ONLY_LOOK = 0x1000005;
+
   private static final int MKDIR = 83;
   private static final int OWNER_ONLY = 0700;
 
@@ -82,6 +90,11 @@ public final class Linux {
   /** {@code ProcessHandle} would read the settings for child processes. */
   public static long pid() {
     return call(GETPID, 0, 0, 0);
+  }
+
+  /** It leaves the child's status to whoever waits for it. */
+  public static boolean hasChild(boolean inAnyGroup) {
+    return call(WAITID, inAnyGroup ? P_ALL : P_PGID, call(GETPGRP, 0, 0, 0), 0, ONLY_LOOK, 0) == 0;
   }
 
   static long call(int number, long a, long b, long c) {
