@@ -369,10 +369,13 @@ public final class CacheClient implements AutoCloseable {
     return desk.inbox.purges();
   }
 
-  /** By which the nodes know this client, or 0 if it has asked none. */
+  /** By which the nodes know this client, or 0 if it has asked none or has said goodbye. */
   public long id() {
     Session open = session;
-    return open == null ? desk.formerId : open.network.id;
+    if (open == null) {
+      return desk.formerId;
+    }
+    return open.network.presence.hasSaidGoodbye() ? 0 : open.network.id;
   }
 
   /**

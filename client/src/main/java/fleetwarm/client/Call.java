@@ -151,6 +151,10 @@ final class Call implements Runnable {
     return Objects.requireNonNull(answer);
   }
 
+  Socket answeredOn() {
+    return Objects.requireNonNull(connection).socket();
+  }
+
   /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
   Frames frames() {
     return Objects.requireNonNull(frames);

@@ -18,7 +18,7 @@ public interface Keeper extends Receiver {
     return PurgeCount.UNKNOWN;
   }
 
-  /** Likewise that one's {@link CacheClient#id}, so that the nodes count one instance. */
+  /** An earlier client's {@link CacheClient#id}, so that the nodes count one instance. */
   default long formerId() {
     return 0;
   }

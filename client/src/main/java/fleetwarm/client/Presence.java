@@ -22,7 +22,7 @@ final class Presence implements Runnable {
   private volatile boolean isEnding;
   private volatile boolean runsOn;
 
-  /** On which a node has last answered a poll, while that is open. */
+  /** On which the last poll was won, while that is open. */
   private volatile @Nullable Socket anchor;
 
   private boolean followsTheFeed;
@@ -50,15 +50,31 @@ final class Presence implements Runnable {
 
   /** Takes a call whose answer has begun. */
   synchronized void note(Call call, Connection connection) {
-    if (call.request instanceof Request.Follow poll && !Onlooker.isMarked(poll.cohort())) {
+    if (pollOf(call) != null && connection.isProxied() && !isEnding && !runsOn) {
+      oweGoodbye(call);
+    }
+  }
+
+  /** Takes the winner of a race. A loser may have answered later, and is left all the same. */
+  synchronized void stayWith(Call winner) {
+    Request.Follow poll = pollOf(winner);
+    if (poll != null) {
       followsTheFeed |= !poll.cursor().looksBack();
       if (!followsTheFeed || !poll.cursor().looksBack()) {
-        anchor = connection.socket();
-      }
-      if (connection.isProxied() && !isEnding && !runsOn) {
-        oweGoodbye(call);
+        anchor = winner.answeredOn();
       }
     }
+  }
+
+  /** Null unless the call puts this client on a roll. */
+  private static Request.@Nullable Follow pollOf(Call call) {
+    return call.request instanceof Request.Follow poll && !Onlooker.isMarked(poll.cohort())
+        ? poll
+        : null;
+  }
+
+  boolean hasSaidGoodbye() {
+    return !goodbyes.isEmpty();
   }
 
   private void oweGoodbye(Call call) {

@@ -81,11 +81,14 @@ final class Race {
     Call winner = null;
     try {
       winner = awaitWinner(request, wanted);
+      winner.link.network.presence.stayWith(winner);
       return winner;
     } finally {
       for (Call call : calls) {
         if (!call.equals(winner)) {
           call.abort();
+        }
+        if (winner == null || !call.link.equals(winner.link)) {
           call.link.closeIdle();
         }
       }

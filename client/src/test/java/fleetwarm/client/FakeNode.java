@@ -63,6 +63,10 @@ final class FakeNode implements AutoCloseable {
   final List<Request> requests = new CopyOnWriteArrayList<>();
   final AtomicInteger connections = new AtomicInteger();
   final AtomicInteger sentBytes = new AtomicInteger();
+
+  /** For each connection that has ended, whether it did so in order. */
+  final List<Boolean> orderlyEnds = new CopyOnWriteArrayList<>();
+
   volatile Fault fault = Fault.NONE;
   volatile long epoch;
 
@@ -207,6 +211,7 @@ final class FakeNode implements AutoCloseable {
       }
     } catch (IOException | InterruptedException gone) {
       // The client hung up, or the fault says to.
+      orderlyEnds.add(gone instanceof EOFException);
     }
   }
 

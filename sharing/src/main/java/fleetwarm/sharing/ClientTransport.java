@@ -29,7 +29,6 @@ public final class ClientTransport implements Transport {
   private volatile boolean wasPurged;
   private volatile PurgeCount earlierPurges = PurgeCount.UNKNOWN;
   private volatile long formerId;
-  private volatile boolean keepsCode;
   private volatile boolean isHushed;
   private volatile boolean savesOnlyToExit;
   private volatile boolean expectsEntries = true;
@@ -105,12 +104,15 @@ public final class ClientTransport implements Transport {
   public void succeed(ClientTransport earlier) {
     earlierPurges = earlier.purges();
     owesDrop = earlier.owesDrop;
-    formerId = earlier.keepsCode ? earlier.id() : 0;
+  }
+
+  /** Has the nodes take it for this process's closed transport. Call it before {@link #start}. */
+  public void countAs(ClientTransport earlier) {
+    formerId = earlier.id();
   }
 
   /** See {@link CacheClient#keepCodeAfterClose}. It takes no heap. */
   public synchronized void keepCodeAfterClose() {
-    keepsCode |= !closed;
     if (client != null) {
       client.keepCodeAfterClose();
     }

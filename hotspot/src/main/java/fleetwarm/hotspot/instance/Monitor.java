@@ -47,6 +47,9 @@ final class Monitor {
     ClientTransport made = new ClientTransport(options.configFor(build), log);
     made.saveOnlyToExit();
     seeding = options.seed;
+    if (transport != null) {
+      made.countAs(transport);
+    }
     if (seeding) {
       made.expectNoEntries();
     } else if (transport != null) {

@@ -13,12 +13,14 @@ import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
- * Puts the agent's own classes in place of some of the JDK's. The client and the sharing machine
+ * Puts classes that are at hand in place of some of the JDK's. The client and the sharing machine
  * keep the JDK's wherever they have a JVM to themselves.
  */
 final class StandIns extends Remapper {
   private static final Map<String, Class<?>> OF_JDK_CLASS =
       Map.of(
+          // Verifying ASM's ClassWriter would load it.
+          "java/lang/TypeNotPresentException", RuntimeException.class,
           "java/util/concurrent/BlockingQueue", LockedQueue.class,
           "java/util/concurrent/ConcurrentLinkedQueue", LockedQueue.class,
           "java/util/concurrent/LinkedBlockingQueue", LockedQueue.class,

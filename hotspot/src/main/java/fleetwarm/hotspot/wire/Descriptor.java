@@ -114,6 +114,7 @@ final class Descriptor {
     UNSAFE.putLong(pollFd, (long) event << Integer.SIZE | number);
     checkOpen();
     int ready = Linux.poll(pollFd, timeoutMs == FOREVER ? -1 : Math.max(0, timeoutMs - waitedMs));
+    awaitsRoom = false;
     checkOpen();
     if (ready == 0) {
       throw new SocketTimeoutException("no answer in time");

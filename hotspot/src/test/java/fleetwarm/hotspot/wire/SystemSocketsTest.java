@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import fleetwarm.client.JdkSockets;
 import fleetwarm.client.Socket;
 import fleetwarm.client.Sockets;
+import fleetwarm.hotspot.machine.Raw;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -194,6 +195,25 @@ class SystemSocketsTest {
     }
 
     assertThat(descriptors()).isLessThan(before + 20);
+  }
+
+  @Test
+  void close_inUseAfterAWaitForRoom_resetsTheConnection() throws Exception {
+    byte[] address = SocketAddresses.of(HERE, server.getLocalPort());
+    Descriptor socket = Descriptor.open(SocketAddresses.family(address), SystemSocket.STREAM);
+    int linger = 13;
+    socket.enter();
+    socket.setOption(SystemSocket.SOL_SOCKET, linger, 1, 2 * Integer.BYTES);
+    Raw.write(socket.buffer, address, 0, address.length);
+    Linux.call(Linux.CONNECT, socket.number, socket.buffer, address.length);
+    try (java.net.Socket peer = server.accept()) {
+      socket.await(Descriptor.WRITABLE, 0, Descriptor.FOREVER);
+
+      socket.close();
+      socket.leave();
+
+      assertThatThrownBy(peer.getInputStream()::read).hasMessageContaining("reset");
+    }
   }
 
   @Test

@@ -51,6 +51,7 @@ final class Sightings {
     final String host;
     final long number;
     boolean hasTimedOut;
+    boolean hasHungUp;
     boolean hasEnded;
     long endedAtMs;
 
@@ -75,8 +76,12 @@ final class Sightings {
         }
         hasTimedOut = connected.hasTimedOut();
         hasEnded = connected.wasReset() || state.equals(Census.ENDING);
-        connected = null;
-        endedAtMs = nowMs;
+        endedAtMs = hasHungUp ? endedAtMs : nowMs;
+        hasHungUp = true;
+        // A write that meets a reset closes the socket first, and tells why afterwards.
+        if (hasTimedOut || hasEnded || nowMs - endedAtMs >= Roll.RETURN_MS) {
+          connected = null;
+        }
       }
       if (hasTimedOut) {
         return Contact.LOST;
