@@ -2,6 +2,7 @@
 # With MaxRAMPercentage, an AOT cache from a large build host passes the launcher's check on a host of 16 GB, where the instance then gets no shared code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
+. "$here/../../lib/launcher/warm-shop.sh"
 unset CLASSPATH
 command -v strace >/dev/null || broken "it needs strace"
 service Shop
@@ -23,7 +24,7 @@ seeded=$(statistic fingerprint seeder.json | cut -c1-12)
 try() {
   rm -rf aot
   on_host "$2" "$launcher" prepare --aot aot -- $jvm -jar Shop.jar </dev/null >prepare.log 2>&1 || broken "$(cat prepare.log)"
-  sleep 4 | on_host 16 "$launcher" java --stats s.json --aot aot -- $jvm -jar Shop.jar >got 2>got.err || broken "$(cat got.err)"
+  with_code on_host 16 "$launcher" java --stats s.json --aot aot -- $jvm $logs_installs -jar Shop.jar >got 2>got.err || broken "$(cat got.err)"
   build=$(statistic fingerprint s.json | cut -c1-12) installed=$(statistic installed_from_cache s.json)
   echo "== $1: made with $2 GB, started with 16 GB"
   echo "expected: build $seeded, and shared code"

@@ -6,6 +6,7 @@ if [ -z "${IN_NAMESPACE-}" ]; then
 fi
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/aot.sh"
+. "$here/../../lib/launcher/carried.sh"
 cat >Main.java <<'END'
 public class Main {
   static long sum;
@@ -46,7 +47,8 @@ serve_until 300 'made no AOT cache: .* and 300 are known to be free' -XX:+UseCom
 [ ! -e own/fleetwarm.aot ] || { wrong=1 && echo 'it made a cache without the room for that'; }
 
 serve_until 2000 'published the AOT cache' "$@"
-"$launcher" prepare --aot aot --fetch -- $jvm "$@" >prepare.log 2>&1
+fetch_into aot "$@"
+mv fetch.log prepare.log
 start 'a start on what was fetched' "$@"
 used_cache
 finish

@@ -2,6 +2,7 @@
 # With a class path such as app.jar:conf:plugins/* and no plugin, "prepare --aot" passes, but the JVM refuses the file and the instance gets no shared code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
+. "$here/../../lib/launcher/warm-shop.sh"
 unset CLASSPATH
 service Shop
 mkdir conf plugins
@@ -12,7 +13,7 @@ try() {
   rm -rf aot
   "$launcher" prepare --aot aot -- $jvm -cp "$2" Shop </dev/null >prepare.log 2>&1 || echo "prepare refused: $(cat prepare.log)"
   try_to_seed -cp "$2" Shop
-  sleep 3 | "$launcher" java --stats s.json --aot "$3" -- $jvm -cp "$2" Shop >got 2>got.err || broken "$(cat got.err)"
+  with_code "$launcher" java --stats s.json --aot "$3" -- $jvm $logs_installs -cp "$2" Shop >got 2>got.err || broken "$(cat got.err)"
   seeded=$(statistic fingerprint seeder.json | cut -c1-12)
   build=$(statistic fingerprint s.json | cut -c1-12) installed=$(statistic installed_from_cache s.json)
   echo "== $1"

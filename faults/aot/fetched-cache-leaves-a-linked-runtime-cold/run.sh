@@ -2,6 +2,8 @@
 # On a runtime from jlink, "await" passes for a seeder with --aot, but each instance that fetches its AOT cache is another build and gets no shared code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
+. "$here/../../lib/launcher/carried.sh"
+. "$here/../../lib/launcher/warm-shop.sh"
 unset CLASSPATH
 service Shop
 linked() { JAVA_HOME=$work/$name "$launcher" "$@"; }
@@ -14,14 +16,14 @@ release() {
   rm -rf own aot
   linked java --seed --batch --name "$name" --run 1 --aot own --stats seeder.json -- $jvm -jar Shop.jar </dev/null >seeder.out 2>&1
   "$launcher" await --name "$name" --run 1 >await.log 2>&1 || broken "$(cat await.log seeder.out)"
-  linked prepare --aot aot --fetch -- $jvm -jar Shop.jar >fetch.log 2>&1
+  (JAVA_HOME=$work/$name && fetch_into aot -jar Shop.jar) || exit 2
 }
 
 # start TITLE LAUNCHER_OPTION...
 start() {
   title=$1
   shift
-  sleep 3 | linked java --stats s.json "$@" -- $jvm -jar Shop.jar >got 2>got.err || broken "$(cat got.err)"
+  with_code linked java --stats s.json "$@" -- $jvm $logs_installs -jar Shop.jar >got 2>got.err || broken "$(cat got.err)"
   seeded=$(statistic fingerprint seeder.json | cut -c1-12)
   build=$(statistic fingerprint s.json | cut -c1-12) installed=$(statistic installed_from_cache s.json)
   echo "== $title"

@@ -2,6 +2,7 @@
 # In the C locale, no AOT cache is made, published or fetched if its folder or the key has a letter outside ASCII in its path.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/aot.sh"
+. "$here/../../lib/launcher/carried.sh"
 export LC_ALL=C
 odd=$(printf 'caf\303\251')
 mkdir "$odd" && cp key "$odd/key"
@@ -19,7 +20,8 @@ uses() {
 "$launcher" prepare --aot "$odd/made" -- $jvm -jar app1.jar </dev/null >log 2>&1
 uses made
 "$launcher" java --seed --batch --name case --aot "$odd/seeded" -- $jvm -jar app1.jar </dev/null >log 2>&1
-"$launcher" prepare --aot "$odd/fetched" --fetch -- $jvm -jar app1.jar >>log 2>&1
+fetch_into "$odd/fetched" -jar app1.jar
+cat fetch.log >>log
 uses fetched
 
 "$launcher" java --seed --batch --name plain --run 1 -- $jvm -XX:ReservedCodeCacheSize=8m -jar app1.jar >log 2>&1

@@ -2,6 +2,7 @@
 # A host that runs no --fetch between the revoke of an AOT cache and its purge keeps the purged file, and gives it to each later start.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
+. "$here/../../lib/launcher/carried.sh"
 write_service classes 1
 "$bin/jar" cfe app.jar Main -C classes .
 "$launcher" java --seed --batch --name case --aot seeded -- $jvm -jar app.jar </dev/null >seeder.out 2>&1
@@ -10,7 +11,7 @@ file=$(grep 'published the AOT cache' seeder.out | grep -oE '[0-9a-f]{8,}' | hea
 
 # The two steps of docs/aot.md.
 start_in() {
-  "$launcher" prepare --aot "$1" --fetch -- $jvm -jar app.jar >/dev/null 2>fetch.log
+  fetch_into "$1" -jar app.jar
   "$launcher" java --aot "$1" -- $jvm -Xlog:class+load:file=loads.log::filecount=0 -jar app.jar </dev/null >start.log 2>&1 || broken "$(cat start.log)"
   if grep -q 'Main source: shared objects file' loads.log; then echo "it uses the file"; else echo "it does without"; fi >got
 }

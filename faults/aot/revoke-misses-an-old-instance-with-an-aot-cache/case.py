@@ -20,10 +20,20 @@ def is_believable(version, launcher):
         1
     ]
     published = re.search("[0-9a-f]{64}", said) or broken(said)
-    r.run("prepare", "--aot", folder, "--fetch", *service, launcher=launcher)
+
+    def has_fetched():
+        """It gives up after 3 s of silence, as on a busy machine."""
+        r.run("prepare", "--aot", folder, "--fetch", *service, launcher=launcher)
+        return os.path.exists(f"{folder}/fleetwarm.aot")
+
+    until(has_fetched, 120) or broken("no AOT cache was fetched")
     instance = r.spawn("instance", "java", "--aot", folder, *service, "600000", "slow", launcher=launcher)
     until(lambda: "1 of 1 instances are warm" in r.run("status")[1], 60) or broken("the instance did not get warm")
     folder in open(f"/proc/{instance.pid}/maps").read() or broken("the instance does not use the AOT cache")
+    if launcher is None:
+        # It may not have asked for the file's build yet. It has once the file is gone.
+        r.run("revoke", "--timeout", "0s", published[0])
+        until(lambda: not os.path.exists(f"{folder}/fleetwarm.aot"), 120)
     code, said = r.run("revoke", published[0])
     print(f"expected: revoke gives 1, as an instance runs from the file\ngot:      {code}: {said}")
     instance.terminate()

@@ -2,6 +2,7 @@
 # revoke of an AOT cache exits with 0 while an instance runs from that file, and the instance's restart uses it again.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
+. "$here/../../lib/launcher/carried.sh"
 write_service classes 1
 "$bin/jar" cfe app.jar Main -C classes .
 seed_in() {
@@ -9,7 +10,7 @@ seed_in() {
   file=$(grep 'published the AOT cache' seeder.out | grep -oE '[0-9a-f]{8,}' | head -1)
   [ -n "$file" ] || broken "the seeder published none: $(cat seeder.out)"
 }
-fetch_in() { "$launcher" prepare --aot "$1" --fetch -- $jvm -jar app.jar >/dev/null 2>fetch.log; }
+fetch_in() { fetch_into "$1" -jar app.jar; }
 tell_use() { if grep -q 'Main source: shared objects file' loads.log; then echo "it uses the file"; else echo "it does without"; fi; }
 mkfifo input
 start_in() {
@@ -26,22 +27,26 @@ stop() {
 
 seed_in seeded
 fetch_in host
+fetch_in host # This one only asks whether the file is revoked, and must not count as an instance.
 start_in host
 [ "$(tell_use)" = "it uses the file" ] || broken "the file is not used: $(cat fetch.log start.log)"
-"$launcher" revoke "$file" >report 2>&1
-echo "status $?, $(grep -o '. of . instances' report), $(grep -o 'until it is restarted' report)" >got
+# On a busy machine the instance may not have asked for that build yet. One that never does fails below.
+"$launcher" revoke --timeout 0s "$file" >said 2>&1
+await_fact [ ! -e host/fleetwarm.aot ]
+"$launcher" revoke "$file" >said 2>&1
+echo "status $?, $(grep -o '. of . instances' said), $(grep -o 'until it is restarted' said)" >got
 echo "status 1, 0 of 1 instances, until it is restarted" >expected
-compare "revoke while it runs. $(cat report)"
+compare "revoke while it runs. $(cat said)"
 stop
 
 start_in host
-"$launcher" revoke "$file" >report 2>&1
+"$launcher" revoke "$file" >said 2>&1
 echo "status $?, $(tell_use)" >got
 echo "status 0, it does without" >expected
-compare "after its restart, with no --fetch. $(cat report)"
+compare "after its restart, with no --fetch. $(cat said)"
 stop
 
-"$launcher" revoke --lift --purge "$file" >report 2>&1 || broken "$(cat report)"
+"$launcher" revoke --lift --purge "$file" >said 2>&1 || broken "$(cat said)"
 seed_in anew
 echo "it uses the file, and keeps it" >expected
 for folder in anew seeded; do

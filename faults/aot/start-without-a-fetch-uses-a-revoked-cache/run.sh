@@ -2,13 +2,14 @@
 # A start that no --fetch precedes uses the AOT cache in its folder, although that has been revoked.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
+. "$here/../../lib/launcher/carried.sh"
 write_service classes 1
 "$bin/jar" cfe app.jar Main -C classes .
 "$launcher" java --seed --batch --name case --aot seeded -- $jvm -jar app.jar </dev/null >seeder.out 2>&1
 file=$(grep 'published the AOT cache' seeder.out | grep -oE '[0-9a-f]{8,}' | head -1)
 [ -n "$file" ] || broken "the seeder published none: $(cat seeder.out)"
 
-"$launcher" prepare --aot host --fetch -- $jvm -jar app.jar >/dev/null 2>fetch.log
+fetch_into host -jar app.jar
 start_in() {
   "$launcher" java --aot "$1" -- $jvm -Xlog:class+load:file=loads.log::filecount=0 -jar app.jar </dev/null >start.log 2>&1 || broken "$(cat start.log)"
   if grep -q 'Main source: shared objects file' loads.log; then echo "it uses the file"; else echo "it does without"; fi >got

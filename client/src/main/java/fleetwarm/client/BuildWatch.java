@@ -83,6 +83,9 @@ public final class BuildWatch implements AutoCloseable {
           new Download(call, new Pace(links.size()), Clock.after(ANSWER_MS))
               .answer(Answer.Segments.class);
       node = call.link.index;
+      if (head.nonces().isEmpty()) {
+        call.release(); // A node sees this process end only on a connection that is still open.
+      }
       listener.hear(head.isRevoked(), call.counted(head));
     } catch (MalformedException | SealException e) {
       throw new IOException(e.getMessage(), e);
