@@ -1,19 +1,13 @@
-# piped-key-uses-a-revoked-cache (open)
+# A start with a piped key used a revoked AOT cache
 
 **Found by** a model.
 
-**Shows as.** A start that reads a service's key from a pipe uses a revoked AOT cache, although the node answers.
+**Showed as.** With a service's key in a pipe, a start loaded its classes from a revoked file, although the node answered at once.
 
-Class: P
+**Cause.** The launcher took the service's name from the key, and it reads no pipe. It then asked about a file outside every service, which the node called usable.
 
-Takes: unusual use: a service's key that comes through a pipe, as docs/keys.md allows
+**Fix.** Whoever fetches or publishes the file writes the service's name into the folder's key. The launcher asks with that name.
 
-Promise: docs/aot.md, a start asks the nodes before it uses a fetched file, and deletes one that is revoked.
+**Cost.** The folder's key has a new format, so a cache must be made or fetched again. A seeder's helper that has no key or no nodes now marks its file as local.
 
-Shows: `revoke` exits with 0, the node answers at once, and the start loads its classes from the revoked file.
-
-Cause: the launcher reads no pipe, so `service_of` gives no name. It then asks about the file of that name outside every service, and the node calls that usable.
-
-**Fix.** None yet.
-
-**Test.** `faults/aot/piped-key-uses-a-revoked-cache`, which is expected to fail.
+**Test.** `faults/aot/piped-key-uses-a-revoked-cache`, which failed without the fix.

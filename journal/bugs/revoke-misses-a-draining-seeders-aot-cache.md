@@ -1,19 +1,13 @@
-# revoke-misses-a-draining-seeders-aot-cache (open)
+# `revoke` missed a draining seeder's AOT cache
 
 **Found by** a model.
 
-**Shows as.** A seeder that started from an AOT cache stops following it when its hooks begin, so revoke exits with 0 and the file stays.
+**Showed as.** While a seeder ran its shutdown hooks, `revoke` of its AOT cache said "0 of 0 instances" and exited with 0. The file stayed in its folder.
 
-Class: W (a false success of revoke)
+**Cause.** A seeder's exit begins beside the service's hooks, and it closed the `AotWatch` at once.
 
-Takes: something unusual: a seeder that started from an AOT cache, and a revoke of that file while it drains in a shutdown hook
+**Fix.** A seeder closes it in `LastHook`, after the service's hooks.
 
-Promise: docs/runbook.md, `revoke` exits with 0 only if every instance has confirmed, or was seen to end.
+**Cost.** If the JDK's last slot for hooks is taken, the watch stays open until the process ends.
 
-Shows: `revoke` says "0 of 0 instances" and exits with 0. The seeder runs on from the file, which stays in its folder.
-
-Cause: `Instance.beginDrain` leaves out seeders, so `exit` closes their `AotWatch` as the hooks begin.
-
-**Fix.** None yet.
-
-**Test.** `faults/aot/revoke-misses-a-draining-seeders-aot-cache`, which is expected to fail.
+**Test.** `faults/aot/revoke-misses-a-draining-seeders-aot-cache`, which failed without the fix. Its service now drains for as long as the case needs, in place of a minute.

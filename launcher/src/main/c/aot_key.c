@@ -12,9 +12,19 @@
 #include "files.h"
 
 #define MAKE_AGAIN ". Make or fetch it again, with 'fleetwarm prepare --aot'."
-#define FORMAT_NAME "fleetwarm's key 3"
+#define FORMAT_NAME "fleetwarm's key 4"
 
-enum { FORMAT, OPTIONS_SUM, CACHE_SUM, SOURCES_SUM, LAYOUT_OPTIONS, LAYOUT, NAME, FIRST_SOURCE };
+enum {
+  FORMAT,
+  OPTIONS_SUM,
+  CACHE_SUM,
+  SOURCES_SUM,
+  LAYOUT_OPTIONS,
+  LAYOUT,
+  NAME,
+  SERVICE,
+  FIRST_SOURCE
+};
 
 const char *aot_cache_in(const char *folder) { return format("%s/fleetwarm.aot", folder); }
 
@@ -154,6 +164,7 @@ AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm) 
         "it was made for a heap or collector that lays out objects in another way" MAKE_AGAIN;
   } else if (MATCHES(key.items[NAME], "carried *")) {
     fit.name = after(key.items[NAME], ' ');
+    fit.service = after(key.items[SERVICE], ' ');
   }
   return fit;
 }

@@ -7,6 +7,7 @@
 //   the checksum of the service's files, as they were before the cache was made
 //   the options about the layout of objects, and then the layout that they gave
 //   "carried" and its name in the cluster, or "local"
+//   "service" and the name in the key that fetched or published it, if that has one
 //   the service's files, as AotSources lists them
 #pragma once
 
@@ -26,6 +27,7 @@ typedef struct {
   const char *misfit;        // Why the folder does not fit this start, or NULL.
   unsigned long long stamp;  // Which jars were checked, as CachedJars works it out.
   const char *name;          // That of a fitting cache in the cluster, or NULL.
+  const char *service;       // Whose build it is there, or the empty text.
 } AotFit;
 
 AotFit check_aot_key(const char *folder, const Jdk *jdk, const JvmOptions *jvm);

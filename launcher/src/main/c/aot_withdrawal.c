@@ -12,20 +12,19 @@
 enum { WAIT_MS = 100, MOST_NODES = 7 };
 
 // AotCopy notes the name, the cluster and its count of the purges that came before the cache.
-static const char *question(const char *folder, const char *name, const char *words) {
+static const char *question(const char *folder, AotFit fit) {
   List noted = split(read_file(format("%s/fleetwarm.purges", folder), NULL), ' ');
-  bool knows = noted.count == 3 && equal(noted.items[0], name);
-  return format("/aot-caches?name=%s&service=%s&cluster=%s&purges=%s", for_a_query(name),
-                for_a_query(service_of(key_file_in(words))),
-                for_a_query(knows ? noted.items[1] : "0"),
+  bool knows = noted.count == 3 && equal(noted.items[0], fit.name);
+  return format("/aot-caches?name=%s&service=%s&cluster=%s&purges=%s", for_a_query(fit.name),
+                for_a_query(fit.service), for_a_query(knows ? noted.items[1] : "0"),
                 for_a_query(knows ? noted.items[2] : "0"));
 }
 
-bool is_aot_cache_withdrawn(const char *folder, const char *name, const char *words) {
+bool is_aot_cache_withdrawn(const char *folder, AotFit fit, const char *words) {
   List nodes = nodes_in(words);
   int ends[2];
   if (nodes.count == 0 || pipe(ends) != 0) return false;
-  const char *path = question(folder, name, words);
+  const char *path = question(folder, fit);
   sighandler_t on_child = signal(SIGCHLD, SIG_DFL);
   pid_t askers[MOST_NODES];
   size_t count = 0;

@@ -3,6 +3,8 @@
 
 #include <stdbool.h>
 
+#include "aot_key.h"
+
 // Whether a node says within a tenth of a second that the folder's cache, which the cluster carries
-// under this name, is revoked or was purged. "words" are the agent's options.
-bool is_aot_cache_withdrawn(const char *folder, const char *name, const char *words);
+// under the fit's name, is revoked or was purged. "words" are the agent's options.
+bool is_aot_cache_withdrawn(const char *folder, AotFit fit, const char *words);

@@ -65,7 +65,7 @@ bool has_no_key(const char *words) {
 }
 
 // The name is the one part of a key that is no secret.
-const char *service_of(const char *key_file) {
+static const char *service_of(const char *key_file) {
   List lines = split(is_file(key_file) ? read_file(key_file, NULL) : "", '\n');
   for (size_t i = 0; i < lines.count; i++) {
     List parts = split_words(lines.items[i], OURS);

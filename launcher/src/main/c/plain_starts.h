@@ -15,9 +15,6 @@ void count_plain_start(const char *home, const char *cause, const char *words);
 // The addresses of the cache that those options name.
 List nodes_in(const char *words);
 
-// The service whose key that is, or the empty text.
-const char *service_of(const char *key_file);
-
 // As FleetKey.locate finds it, or the empty text if only the JVM can tell.
 const char *key_file_in(const char *words);
 

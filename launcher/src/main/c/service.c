@@ -30,7 +30,7 @@ static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
 static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const OwnOptions *own) {
   const char *folder = own->aot;
   AotFit fit = check_aot_key(folder, jdk, jvm);
-  if (fit.name && is_aot_cache_withdrawn(folder, fit.name, agent_words(own))) {
+  if (fit.name && is_aot_cache_withdrawn(folder, fit, agent_words(own))) {
     drop_aot_cache(folder);
     fit.misfit = "it is revoked, or was purged.";
   }

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.aot;
 import fleetwarm.client.BuildWatch;
 import fleetwarm.client.CacheClient;
 import fleetwarm.protocol.AotBuild;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.sharing.cli.Arguments;
 import fleetwarm.sharing.cli.CacheOptions;
@@ -22,15 +23,22 @@ final class AotCarrier {
 
   final String name;
   private final Order order;
+  private final CacheClient.Config config;
 
-  AotCarrier(Order order, String name) {
+  /** Reads the key, and only this once, as it may come through a pipe. */
+  AotCarrier(Order order, String name) throws IOException {
     this.order = order;
     this.name = name;
+    config = config(order, name);
+  }
+
+  /** The service whose build it is, or the empty string. */
+  String service() {
+    return config.key().scope().service();
   }
 
   void fetch(File draft) throws IOException, InterruptedException {
     try {
-      CacheClient.Config config = config();
       String published = new Delivery().fetch(config, draft.toPath(), copy());
       if (!published.equals(new Launcher(order).sumFile(draft))) {
         throw new IOException("the AOT cache from the cluster is damaged");
@@ -43,7 +51,6 @@ final class AotCarrier {
 
   void publish(File cache) throws IOException, InterruptedException {
     try {
-      CacheClient.Config config = config();
       attach(config, order.get("build"));
       publishPieces(config, cache.toPath(), new Launcher(order).sumFile(cache));
     } catch (IOException e) {
@@ -51,8 +58,9 @@ final class AotCarrier {
     }
   }
 
+  /** It runs nothing of the file, so it says at once that it ends, lest a revoke wait for it. */
   void dropIfRevoked() throws IOException, InterruptedException {
-    try (BuildWatch watch = new BuildWatch(config(), "is about to start")) {
+    try (BuildWatch watch = new BuildWatch(config, Census.ENDING)) {
       watch.askOnce(copy());
     }
   }
@@ -62,17 +70,17 @@ final class AotCarrier {
   }
 
   /** A cache of classes is the same for every cohort, and no name may come to mean it. */
-  private CacheClient.Config config() throws IOException {
+  private static CacheClient.Config config(Order order, String name) throws IOException {
     try {
-      CacheOptions cache = cacheOptions();
+      CacheOptions cache = cacheOptions(order);
       return new CacheClient.Config(cache.addresses(), cache.key(), AotBuild.of(name), "")
           .through(cache.approach());
-    } catch (UsageException e) {
-      throw new IOException(e.getMessage(), e);
+    } catch (UsageException | IOException e) {
+      throw new IOException("fetched no AOT cache: " + e.getMessage(), e);
     }
   }
 
-  private CacheOptions cacheOptions() throws UsageException {
+  private static CacheOptions cacheOptions(Order order) throws UsageException {
     CacheOptions cache = new CacheOptions();
     Arguments arguments = Arguments.ofAgent(order.get("words"));
     for (String option = arguments.skipToOption();

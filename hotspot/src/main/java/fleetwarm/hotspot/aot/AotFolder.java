@@ -34,8 +34,8 @@ record AotFolder(File path) {
     return new File(drafts(), name);
   }
 
-  /** Makes the draft the folder's cache. The name is that under which the cluster carries it. */
-  void install(Order order, Sources sources, @Nullable String name)
+  /** Makes the draft the folder's cache. It has a carrier if the cluster carries it. */
+  void install(Order order, Sources sources, @Nullable AotCarrier carrier)
       throws IOException, InterruptedException {
     if (sources.haveChanged(order)) {
       throw new IOException("the service's files changed meanwhile, so no cache was made.");
@@ -45,13 +45,14 @@ record AotFolder(File path) {
           draft("key"),
           String.join(
               "\n",
-              "fleetwarm's key 3",
+              "fleetwarm's key 4",
               order.get("options-sum"),
               new Launcher(order).sumFile(draft()),
               sources.sum(),
               order.get("layout-options"),
               String.join(" ", order.all("layout")),
-              name == null ? "local" : "carried " + name,
+              carrier == null ? "local" : "carried " + carrier.name,
+              "service " + (carrier == null ? "" : carrier.service()),
               sources.lines() + "\n"));
       delete(key());
       move(draft(), cache());

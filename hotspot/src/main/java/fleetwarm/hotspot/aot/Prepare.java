@@ -76,7 +76,7 @@ public final class Prepare {
       if (!isFetched) {
         new Dump(order, folder).make(order.get("classes"));
       }
-      folder.install(order, sources, carrier == null ? null : carrier.name);
+      folder.install(order, sources, carrier);
     } finally {
       folder.draft().delete();
     }
@@ -93,7 +93,7 @@ public final class Prepare {
     File draft = folder.draft();
     try {
       carrier.fetch(draft);
-      folder.install(order, sources, carrier.name);
+      folder.install(order, sources, carrier);
     } finally {
       // Until there is a cache, a seeder needs its own drafts.
       draft.delete();

@@ -323,6 +323,14 @@ public final class Instance implements Runnable {
     }
   }
 
+  /** Call it once the service's hooks have ended, as {@code revoke} takes it for the JVM's end. */
+  void leaveAotCache() {
+    AotWatch watch = aotWatch;
+    if (watch != null) {
+      watch.close();
+    }
+  }
+
   /** Any thread may call this. */
   boolean seeds() {
     Options options = given;
@@ -453,9 +461,8 @@ public final class Instance implements Runnable {
     }
     wake();
     long startNs = System.nanoTime();
-    AotWatch watch = aotWatch;
-    if (watch != null) {
-      watch.close();
+    if (drains || !seeds()) {
+      leaveAotCache(); // A seeder gets here as the hooks begin, so its LastHook does that.
     }
     while (gate.isAlive() && waitsOn((System.nanoTime() - startNs) / 1_000_000)) {
       gate.join(EXIT_CHECK_MS);
