@@ -14,10 +14,16 @@ public class Ledger {
     Path path = Files.write(Path.of("records"), new byte[16384]);
     FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
     ByteBuffer mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
-    for (int i = Integer.parseInt(args[0]); i > 0; i--) book(mapped, i & 4095);
+    for (int i = Integer.parseInt(args[0]); i > 0; i--) book(mapped, offset(i & 1023));
     System.in.readAllBytes();
     if (args[1].equals("cut")) file.truncate(0);
-    System.out.println(tryToBook(mapped, 8192) + ": " + booked + " booked, in all " + total);
+    String verdict = tryToBook(mapped, offset(2048));
+    System.out.println(verdict + ": " + booked + " booked, in all " + total);
+  }
+
+  /** It reads no memory, so it gets cached code. */
+  static int offset(int record) {
+    return record * Integer.BYTES;
   }
 
   static String tryToBook(ByteBuffer mapped, int at) {

@@ -6,11 +6,11 @@ compile classes "$here/Ledger.java"
 seed -cp classes Ledger 3000000 keep
 
 plain -cp classes Ledger 20 keep
-judged Ledger.book 'has called FileChannel.map' -cp classes Ledger 20 keep
+warm_and_judged Ledger.offset Ledger.book 'has called FileChannel.map' -cp classes Ledger 20 keep
 control "with the file left whole"
 
 plain -cp classes Ledger 20 cut
 grep -q '^exit 0' expected || broken "plain java fails too: $(cat expected.err)"
-judged Ledger.book 'has called FileChannel.map' -cp classes Ledger 20 cut
+warm_and_judged Ledger.offset Ledger.book 'has called FileChannel.map' -cp classes Ledger 20 cut
 compare "the file is cut short before the 21st read"
 finish

@@ -7,11 +7,11 @@ compile classes Records.java
 seed -cp classes Records 3000000 keep
 
 plain -cp classes Records 20 keep
-judged Records.read 'has called FileChannel.map' -cp classes Records 20 keep
+warm_and_judged Records.offset Records.read 'has called FileChannel.map' -cp classes Records 20 keep
 control "with the file left whole"
 
 plain -cp classes Records 20 cut
 grep -q '^exit 0' expected || broken "plain java fails too: $(cat expected.err)"
-judged Records.read 'has called FileChannel.map' -cp classes Records 20 cut
+warm_and_judged Records.offset Records.read 'has called FileChannel.map' -cp classes Records 20 cut
 compare "the file is cut short before the 21st read"
 finish

@@ -11,12 +11,17 @@ public class Records {
     Path path = Files.write(Path.of("records"), new byte[16384]);
     FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
     ByteBuffer mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
-    for (int i = Integer.parseInt(args[0]); i > 0; i--) read(mapped, i & 4095);
+    for (int i = Integer.parseInt(args[0]); i > 0; i--) read(mapped, offset(i & 1023));
     // These calls come last, so read has had its chance once this has cached code.
     for (int i = Integer.parseInt(args[0]); i > 0; i--) peek(mapped, i & 4095);
     System.in.readAllBytes();
     if (args[1].equals("cut")) file.truncate(0);
-    System.out.println(read(mapped, 8192));
+    System.out.println(read(mapped, offset(2048)));
+  }
+
+  /** It reads no memory, so it gets cached code. */
+  static int offset(int record) {
+    return record * Integer.BYTES;
   }
 
   static int peek(ByteBuffer mapped, int at) {

@@ -6,11 +6,11 @@ compile classes "$here/Records.java"
 seed -cp classes Records 3000000 keep
 
 plain -cp classes Records 20 keep
-judged Records.peek 'has called FileChannel.map' -cp classes Records 20 keep
+warm_and_judged Records.offset Records.peek 'has called FileChannel.map' -cp classes Records 20 keep
 control "with the file left whole"
 
 plain -cp classes Records 20 cut
 grep -q '^exit 0' expected || broken "plain java fails too: $(cat expected.err)"
-judged Records.peek 'has called FileChannel.map' -cp classes Records 20 cut
+warm_and_judged Records.offset Records.peek 'has called FileChannel.map' -cp classes Records 20 cut
 compare "the file is cut short before the 21st read"
 finish

@@ -5,16 +5,24 @@
 compile classes "$here/Formulas.java"
 seed -cp classes Formulas 30000000 1 3
 
-# The class that reflection generates for a busy method has an address in its name.
-method='the reflected call'
+# Once the instance is warm, the reflected call has 6 s more to get code, which it need not.
+method=Formulas.signOf
 # shellcheck disable=SC2317
-has_code() { grep -q 'LambdaForm.MH/.*invoke(.*entry point' installs.log; }
+has_had_its_chance() {
+  has_code || return
+  for _ in $(seq 60); do
+    # The class that reflection generates for a busy method has an address in its name.
+    if grep -q 'LambdaForm.MH/.*invoke(.*entry point' installs.log; then break; fi
+    sleep 0.1
+  done
+  sleep 0.2
+}
 
 plain -cp classes Formulas 140 7 2
-instance "$method" -cp classes Formulas 140 7 2
+instance_until has_had_its_chance -cp classes Formulas 140 7 2
 control 'with 7 / 2'
 
 plain -cp classes Formulas 140 0 0
-instance "$method" -cp classes Formulas 140 0 0
+instance_until has_had_its_chance -cp classes Formulas 140 0 0
 compare '0 / 0 in the 141st call'
 finish
