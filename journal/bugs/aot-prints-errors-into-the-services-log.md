@@ -1,13 +1,13 @@
-# An AOT cache prints errors into the service's log (open)
+# An AOT cache printed errors into the service's log
 
 **Found by** a model tester.
 
-**Shows as.** With `-Xlog:all=warning:stderr`, a start under ZGC prints errors about its archive. Once the cache lay on the JDK's archive, so did one with `--add-opens` or a module path.
+**Showed as.** With `-Xlog:all=warning:stderr`, a start under ZGC printed errors about its archive. The JVM also prints them with `--add-opens`, `--enable-native-access`, a module path, remote JMX or the flight recorder.
 
-**Cause.** The launcher silences those errors ahead of the service's options, which switch them on again.
+**Cause.** Once an archive is named, the JVM calls it an error that it cannot use the JDK's archived objects. The launcher silences that ahead of the service's options, which switch it on again.
 
-**Fixed in part.** A service with such a log and options for modules gets a cache that stands alone, as before. That [interns literals early](aot-without-a-jdks-archive-interns-early.md). The errors stay under ZGC, and if the cache was made without the `-Xlog`.
+**Fix.** Such a start does without the AOT cache, and says how to change its `-Xlog`. An earlier fix gave it a cache that stood alone, which [interned literals early](aot-without-a-jdks-archive-interns-early.md) and did not help under ZGC. An option of ours behind the service's was not tried, as the agent would have to hide it.
 
-**Left to try.** An option of ours behind each such option of the service's, which the agent would have to hide.
+**Cost.** Such a service loads its classes as plain `java` does, until its `-Xlog` is changed.
 
-**Test.** `faults/aot/aot-prints-errors-into-the-services-log`, an expected failure.
+**Test.** `faults/aot/aot-prints-errors-into-the-services-log`, which failed without the fix. Its controls and the launcher's advice must use the cache. Its other steps must use it or say why not.

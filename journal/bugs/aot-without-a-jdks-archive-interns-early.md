@@ -1,11 +1,13 @@
-# Without the JDK's archive, an AOT cache interns literals early (open)
+# Without the JDK's archive, an AOT cache interned literals early
 
 **Found by** the model that fixed [the general case](aot-interns-literals-early.md).
 
-**Shows as.** `text.intern() == text` is false for a literal of a class that is not loaded yet. It takes `prepare --aot` on a JVM that has no archive of classes.
+**Showed as.** `text.intern() == text` was false for a literal of a class that was not loaded yet. It took `prepare --aot` on a JVM that has no archive of classes.
 
-**Cause.** Such a cache must stand alone, and JDK 25 then stores objects in it.
+**Cause.** Such a cache must stand alone, and JDK 25 then stores objects in it. We know of no flag against that.
 
-**Fix.** None yet. Refusing such a JVM would take the cache from each runtime that `jlink` made without `--generate-cds-archive`. Emptying the objects' region in the file's header might work, and was not tried.
+**Fix.** No cache stands alone any more. `prepare` fails and names the remedy, as a seeder already did.
 
-**Test.** `faults/aot/aot-without-a-jdks-archive-interns-early`, which is expected to fail.
+**Cost.** A runtime that `jlink` made without `--generate-cds-archive` gets no AOT cache, and nor does a layout of objects for which the JDK has no archive. The changelog has an upgrade step.
+
+**Test.** `faults/aot/aot-without-a-jdks-archive-interns-early`, which failed without the fix. Its control now has the JDK's archive, and so has the runtime of `aot-runs-stale-classes-of-a-linked-image`.

@@ -14,14 +14,19 @@ both() {
   sed 's/^/stderr: /' expected.err >>expected
   sed '/^fleetwarm: /d; s/^/stderr: /' got.err >>got
   compare "$what"
-  used_cache
+  grep -q 'starting without the AOT cache.* -Xlog' got.err || used_cache
 }
 opens=--add-opens=java.base/java.lang=ALL-UNNAMED
 both "control: warnings to stderr" -Xlog:disable -Xlog:all=warning:stderr
+used_cache
 both "control: --add-opens" $opens
+used_cache
 end_of_control
 both "warnings to stderr, and --add-opens" -Xlog:disable -Xlog:all=warning:stderr $opens
 both "warnings to stdout with the time, and --add-opens" -Xlog:all=warning:stdout:utctime,level,tags $opens
+both "warnings to stderr, and JMX" -Xlog:disable -Xlog:all=warning:stderr -Dcom.sun.management.jmxremote
 jvm="-XX:+UseZGC -Xmx512m"
 both "warnings to stderr, and ZGC" -Xlog:disable -Xlog:all=warning:stderr
+both "the same, with the launcher's advice" -Xlog:disable '-Xlog:all=warning,aot*=off,cds*=off:stderr'
+used_cache
 finish

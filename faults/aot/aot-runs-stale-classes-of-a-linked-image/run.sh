@@ -11,7 +11,7 @@ link() {
   echo "package fees; public class Fees { public static int fee() { return $1; } }" >Fees.java
   "$jdk/javac" -d module Fees.java module-info.java || broken javac
   rm -rf image
-  "$jdk/jlink" -p module --add-modules fees,java.instrument --output image || broken jlink
+  "$jdk/jlink" -p module --add-modules fees,java.instrument --generate-cds-archive --output image || broken jlink
 }
 
 link 1

@@ -2,7 +2,6 @@
 # With --aot and options for which the JDK has no archive of classes, the literals of classes that are not yet loaded are already interned, so intern() and == answer differently.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/aot.sh"
-jvm="$jvm -XX:ObjectAlignmentInBytes=16 -Xlog:aot*=off,cds*=off"
 cat >Main.java <<'END'
 public class Main {
   public static void main(String[] a) {
@@ -22,5 +21,8 @@ prepare -jar app.jar card-payment
 start "control: a text that is no literal" -jar app.jar card-payment
 used_cache
 end_of_control
+jvm="$jvm -XX:ObjectAlignmentInBytes=16 -Xlog:aot*=off,cds*=off"
+prepare -jar app.jar card-payment
+[ -s aot/fleetwarm.aot ] || grep -q 'no archive of classes' prepare.log || broken "$(cat prepare.log)"
 start "a literal of a later class" -jar app.jar partial-refund
 finish

@@ -94,13 +94,18 @@ static void note_log(JvmOptions *jvm, const char *option) {
   const char *rest = after(after(option, ':'), ':'), *output = before(rest, ':');
   const char *decorators = before(after(rest, ':'), ':');
   if (MATCHES(output, "", "stdout", "#0")) jvm->output_decorators = decorators;
-  jvm->may_log_archives |= MATCHES(before(after(option, ':'), ':'), "", "all*", "*,all*");
+  const char *tags = before(after(option, ':'), ':');
+  jvm->may_log_archives |=
+      MATCHES(tags, "", "all*", "*,all*") && !MATCHES(tags, "*,aot[*]=off,cds[*]=off");
 }
 
 void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
   if (MATCHES(option, "-Xlog", "-Xlog:*") && !MATCHES(option, "-Xlog:async*"))
     note_log(jvm, option);
   if (is_about_layout(option)) ADD(&jvm->layout_options, option);
+  jvm->changes_modules |= MATCHES(option, "--add-*", "--*-native-access=*", "--module*", "-m",
+                                  "-javaagent:*", "-Dcom.sun.management*", "-XX:*FlightRecord*",
+                                  "-XX:+*JVMCI*", "-Djdk.module.*", "--show-module-resolution");
   note_setting_of_agent(jvm, option);
   // A cache is made only beside an agent that AotSources knows, and fits only that very jar.
   if (MATCHES(option, "-javaagent:*")) {
@@ -121,4 +126,9 @@ void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
   } else if (!is_harmless(option)) {
     ADD(&jvm->class_options, option);
   }
+}
+
+bool would_log_aot_errors(const JvmOptions *jvm) {
+  bool lacks_objects = jvm->changes_modules || strstr(join(jvm->layout_options, " "), "+UseZGC");
+  return jvm->may_log_archives && lacks_objects;
 }

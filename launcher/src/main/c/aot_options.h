@@ -19,3 +19,8 @@ typedef struct {
 } Layout;
 
 Layout find_layout(const char *java, List options);
+
+// Once an archive is named, the JVM calls it an error that it cannot use the JDK's archived
+// objects, as under ZGC or with other modules. The service's own -Xlog comes after ours, and may
+// show that.
+bool would_log_aot_errors(const JvmOptions *jvm);

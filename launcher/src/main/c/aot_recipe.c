@@ -37,7 +37,6 @@ Recipe recipe_for(const Jdk *jdk, const JvmOptions *jvm, const char *words) {
     }
   }
   if (jvm->agents.count > 0) ADD(&recipe.options, "--add-modules=java.instrument");
-  if (jvm->may_log_archives) ADD(&recipe.options, "-Dfleetwarm.logs=");  // Dump looks for this.
   add_all(&recipe.options, jvm->layout_options.items);
   return recipe;
 }

@@ -17,7 +17,7 @@ typedef struct {
 
   // What -Xlog asks for on the two standard streams, or NULL.
   const char *output_decorators;
-  bool may_log_archives;
+  bool may_log_archives, changes_modules;
 
   // The jars of -javaagent, and the options that is_about_layout.
   List agents, layout_options;

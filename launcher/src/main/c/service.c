@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "aot_key.h"
+#include "aot_options.h"
 #include "aot_recipe.h"
 #include "aot_withdrawal.h"
 #include "doctor.h"
@@ -29,6 +30,13 @@ static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
 
 static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const OwnOptions *own) {
   const char *folder = own->aot;
+  if (would_log_aot_errors(jvm)) {
+    say(
+        format("starting without the AOT cache in %s: the JVM would log errors about it. End the "
+               "tags of -Xlog with ',aot*=off,cds*=off'.",
+               folder));
+    return;
+  }
   AotFit fit = check_aot_key(folder, jdk, jvm);
   if (fit.name && is_aot_cache_withdrawn(folder, fit, agent_words(own))) {
     drop_aot_cache(folder);

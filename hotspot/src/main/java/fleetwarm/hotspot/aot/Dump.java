@@ -22,28 +22,18 @@ record Dump(Order order, AotFolder folder) {
 
   /** Takes what {@code -XX:DumpLoadedClassList} has written so far. */
   void make(String classes) throws IOException, InterruptedException {
-    Launcher.Answer dump =
-        wouldLogErrors() ? null : new Launcher(order).runJava(onTopOfTheJdks(choose(classes)));
-    if (dump == null || dump.output().contains(Preload.NO_ARCHIVE)) {
-      // This JVM would run the initializer of a lambda's interface.
-      String list = choose(classes.replaceAll("(?m)^@lambda-proxy .*\\n", ""));
-      dump = new Launcher(order).runJava(standingAlone(list));
-    }
+    Launcher.Answer dump = new Launcher(order).runJava(onTopOfTheJdks(choose(classes)));
     String output = dump.output();
+    if (output.contains(Preload.NO_ARCHIVE)) {
+      throw new IOException(
+          "made no AOT cache: "
+              + Preload.NO_ARCHIVE
+              + ". Give jlink --generate-cds-archive, or run 'java -Xshare:dump' with them.");
+    }
     if (!dump.succeeded() || !folder.draft().isFile()) {
       String end = output.substring(Math.max(0, output.length() - LAST_CHARS_SHOWN));
       throw new IOException("the JVM made no AOT cache: " + end);
     }
-  }
-
-  /**
-   * On top of the JDK's archive, a JVM logs errors if it has other options for modules than that.
-   */
-  private boolean wouldLogErrors() {
-    List<String> options = order.all("option");
-    return options.contains("-Dfleetwarm.logs=")
-        && (!order.get("module-path").isEmpty()
-            || options.stream().anyMatch(option -> option.startsWith("--")));
   }
 
   /** A start needs the maker's class path, but not its module path, so our class goes there. */
@@ -72,16 +62,6 @@ record Dump(Order order, AotFolder folder) {
         name -> !name.equals("ALL-SYSTEM") && ModuleFinder.ofSystem().find(name).isEmpty());
     roots.add("ALL-DEFAULT");
     return roots;
-  }
-
-  private List<String> standingAlone(String list) throws IOException {
-    List<String> words = command();
-    words.add("-Xshare:dump");
-    words.add("-XX:SharedClassListFile=" + list);
-    words.add("-XX:SharedArchiveFile=" + Order.encode(folder.draft().getPath()));
-    addIfGiven(words, "-p", order.get("module-path"));
-    addIfGiven(words, "-m", order.get("module"));
-    return words;
   }
 
   private List<String> command() throws IOException {
