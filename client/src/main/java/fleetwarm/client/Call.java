@@ -40,6 +40,8 @@ final class Call implements Runnable {
   /** However patient the owner is with a node that has the request. */
   private static final int CONNECT_MS = 3_000;
 
+  private static final int ABORT_CHECK_MS = 50;
+
   final Link link;
   final Request request;
   final long madeNs = System.nanoTime();
@@ -151,8 +153,8 @@ final class Call implements Runnable {
     return Objects.requireNonNull(answer);
   }
 
-  Socket answeredOn() {
-    return Objects.requireNonNull(connection).socket();
+  Connection answeredOn() {
+    return Objects.requireNonNull(connection);
   }
 
   /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
@@ -399,7 +401,7 @@ final class Call implements Runnable {
         if (connection == null && !send(kept)) {
           events.add(new Event(this, Kind.SILENT));
         }
-        kept.awaitResponse(deadlineNs);
+        awaitResponseUnlessAborted(kept);
         return kept;
       } catch (IOException closedMeanwhile) {
         closeConnection();
@@ -411,6 +413,18 @@ final class Call implements Runnable {
       fresh.awaitResponse(deadlineNs); // A few bytes of a large answer must not win the race.
     }
     return fresh;
+  }
+
+  /**
+   * An abort may leave a kept connection half open, and so not end the wait: see {@link Presence}.
+   */
+  private void awaitResponseUnlessAborted(Connection kept) throws IOException {
+    while (!kept.awaitResponse(Clock.earlier(Clock.after(ABORT_CHECK_MS), deadlineNs))
+        && !overdue()) {
+      if (isAborted()) {
+        throw new IOException("the call was given up");
+      }
+    }
   }
 
   private Connection connect() throws IOException {

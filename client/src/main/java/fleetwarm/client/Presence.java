@@ -23,7 +23,20 @@ final class Presence implements Runnable {
   private volatile boolean runsOn;
 
   /** On which the last poll was won, while that is open. */
-  private volatile @Nullable Socket anchor;
+  private @Nullable Socket anchor;
+
+  private boolean isAnchorDirect;
+
+  /**
+   * A former anchor that is only half closed. In a cut its orderly end is lost, and the system
+   * would answer the node's next packet with a reset if the socket were gone.
+   */
+  private @Nullable Socket parked;
+
+  private boolean parksNoMore;
+
+  /** Guards those four. No other lock of the client's is taken under it. */
+  private final Object parking = new Object();
 
   private boolean followsTheFeed;
   private @Nullable Call lastProxied;
@@ -37,14 +50,26 @@ final class Presence implements Runnable {
   /** While another node has this client on its roll, the one that it leaves may forget it. */
   @SuppressWarnings("ReferenceEquality")
   void hangUp(Socket socket) {
-    try {
-      Socket kept = anchor;
-      if (!isEnding && (kept == null || kept == socket)) {
-        anchor = null;
-        socket.endOutput();
+    synchronized (parking) {
+      try {
+        Socket kept = anchor;
+        if (!isEnding && (kept == null || kept == socket)) {
+          parked = kept != null && isAnchorDirect && !parksNoMore ? kept : parked;
+          anchor = null;
+          socket.endOutput();
+        }
+      } finally {
+        if (socket != parked) {
+          socket.close();
+        }
       }
-    } finally {
-      socket.close();
+    }
+  }
+
+  private void closeParked() {
+    if (parked != null) {
+      parked.close();
+      parked = null;
     }
   }
 
@@ -61,7 +86,11 @@ final class Presence implements Runnable {
     if (poll != null) {
       followsTheFeed |= !poll.cursor().looksBack();
       if (!followsTheFeed || !poll.cursor().looksBack()) {
-        anchor = winner.answeredOn();
+        synchronized (parking) {
+          closeParked();
+          anchor = winner.answeredOn().socket();
+          isAnchorDirect = !winner.answeredOn().isProxied();
+        }
       }
     }
   }
@@ -97,6 +126,10 @@ final class Presence implements Runnable {
   /** Call it before the links are closed. It returns at once. */
   synchronized void end() {
     isEnding = !runsOn;
+    synchronized (parking) {
+      parksNoMore = true;
+      closeParked();
+    }
     Call last = lastProxied;
     lastProxied = null;
     if (last == null) {

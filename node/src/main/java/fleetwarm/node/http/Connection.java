@@ -34,7 +34,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,6 +53,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private static final ByteBuf HEARTBEAT =
       Unpooled.unreleasableBuffer(
           Unpooled.directBuffer().writeBytes(Heartbeat.RESPONSE.getBytes(UTF_8)));
+
+  /** Only its words tell a reset from a timeout or a lost route. Unknown words prove no end. */
+  private static final Pattern RESET = Pattern.compile("Connection reset|Broken pipe");
 
   /** A refusal or a receipt needs no room, as the limit on connections bounds them all. */
   private static final int TINY_ANSWER_BYTES = 256;
@@ -377,7 +379,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void fail(Throwable cause) {
-    if (isDirect && cause instanceof IOException && !(cause instanceof ClosedChannelException)) {
+    if (isDirect && cause instanceof IOException && RESET.matcher("" + cause.getMessage()).find()) {
       wasReset = true;
     }
     room.release();
