@@ -53,6 +53,7 @@ spec:
         prometheus.io/port: "7400"
     spec:
       automountServiceAccountToken: false
+      nodeSelector: {kubernetes.io/arch: amd64}
       enableServiceLinks: false
       securityContext:
         runAsNonRoot: true

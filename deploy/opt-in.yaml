@@ -4,6 +4,8 @@
 spec:
   template:
     spec:
+      # The init container runs on no other host.
+      nodeSelector: {kubernetes.io/arch: amd64}
       containers:
         - name: shop
           env:

@@ -39,6 +39,7 @@ spec:
         prometheus.io/port: "9404"
     spec:
       automountServiceAccountToken: false
+      nodeSelector: {kubernetes.io/arch: amd64}
       enableServiceLinks: false
       securityContext:
         runAsNonRoot: true
@@ -96,6 +97,7 @@ spec:
     spec:
       restartPolicy: Never
       automountServiceAccountToken: false
+      nodeSelector: {kubernetes.io/arch: amd64}
       enableServiceLinks: false
       securityContext:
         runAsNonRoot: true
@@ -143,6 +145,7 @@ spec:
         prometheus.io/port: "9404"
     spec:
       automountServiceAccountToken: false
+      nodeSelector: {kubernetes.io/arch: amd64}
       enableServiceLinks: false
       securityContext:
         runAsNonRoot: true

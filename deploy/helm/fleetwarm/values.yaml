@@ -47,6 +47,7 @@ expiry:
 
 jobs:
   # For the Jobs that store keys, expire builds and change the members. Empty for those of the nodes.
+  # If given, they are also for the pod that "--wait" waits for, which else asks for 100m and 64Mi.
   resources: {}
   # The removal of members fails after so long. Keep it below Helm's --timeout, which is 300 s by default.
   removalSeconds: 240

@@ -50,6 +50,13 @@ def check_templates():
         assert done.returncode != 0 and cause in done.stderr, f"{wrong}: {done.stderr}"
 
 
+def would_end_helms_wait():
+    pod = api.pods("fleetwarm", "fleetwarm-ready-")[0]
+    (container,) = pod["spec"]["containers"]
+    container["command"] = container["readinessProbe"]["exec"]["command"]
+    return kubelet.start(pod).process.wait() == 0
+
+
 def install():
     for namespace in "fleetwarm", "production":
         api.must(f"kubectl create namespace {namespace}")
@@ -61,8 +68,11 @@ def install():
     pods = [api.pods("fleetwarm", f"fleetwarm-{i}")[0] for i in range(5)]
     for pod in pods:
         kubelet.give_address(pod)
+    assert not would_end_helms_wait(), "--wait would pass with no node"
+    kubelet.boxes.clear()
     for node in [kubelet.start(pod) for pod in pods]:
         eventually(f"{node.name} is ready", lambda: get(node, 7400, "/ready"))
+    eventually("--wait would pass", would_end_helms_wait)
 
     assert kubelet.start(api.pods("fleetwarm", "fleetwarm-keys-1")[0]).process.wait() == 0, "the keys were not stored"
     upgrade = "helm upgrade fleetwarm -n fleetwarm --reuse-values"

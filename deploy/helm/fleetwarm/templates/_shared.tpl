@@ -20,6 +20,11 @@
 {{- $found }}
 {{- end }}
 
+{{- define "fleetwarm.pod" -}}
+nodeSelector: {kubernetes.io/arch: amd64}
+{{ include "fleetwarm.podSecurity" . }}
+{{- end }}
+
 {{- define "fleetwarm.podSecurity" -}}
 enableServiceLinks: false
 securityContext:

@@ -24,6 +24,13 @@ spec:
         !object.spec.?volumes.orValue([]).exists(v, v.name in ["fleetwarm-agent", "fleetwarm-key"]) &&
         !object.spec.?initContainers.orValue([]).exists(c, c.name == "fleetwarm") &&
         !object.spec.containers.exists(c, c.name == "fleetwarm")
+    - name: may-run-on-x86-64
+      expression: >
+        object.spec.?nodeSelector["kubernetes.io/arch"].orValue("amd64") == "amd64" &&
+        (!object.spec.?affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.hasValue() ||
+          object.spec.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms.exists(t,
+            t.?matchExpressions.orValue([]).all(e,
+              e.key != "kubernetes.io/arch" || (e.operator == "In") == ("amd64" in e.?values.orValue([])))))
   variables:
     - name: annotations
       expression: object.metadata.annotations
@@ -38,6 +45,12 @@ spec:
     - name: own
       expression: variables.container.?env.orValue([]).map(e, e.name)
   mutations:
+    - patchType: JSONPatch
+      jsonPatch:
+        # The init container runs on no other host.
+        expression: >
+          (has(object.spec.nodeSelector) ? [] : [JSONPatch{op: "add", path: "/spec/nodeSelector", value: {}}]) +
+          [JSONPatch{op: "add", path: "/spec/nodeSelector/kubernetes.io~1arch", value: "amd64"}]
     - patchType: JSONPatch
       jsonPatch:
         # With the service's own resources, the init container passes any LimitRange and adds nothing to the pod's.

@@ -21,7 +21,7 @@ spec:
         spec:
           restartPolicy: Never
           automountServiceAccountToken: false
-          {{- include "fleetwarm.podSecurity" $ | nindent 10 }}
+          {{- include "fleetwarm.pod" $ | nindent 10 }}
           containers:
             - name: expire
               image: {{ quote $.Values.image }}

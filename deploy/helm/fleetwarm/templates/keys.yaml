@@ -61,7 +61,7 @@ spec:
     spec:
       restartPolicy: Never
       serviceAccountName: {{ $job }}
-      {{- include "fleetwarm.podSecurity" . | nindent 6 }}
+      {{- include "fleetwarm.pod" . | nindent 6 }}
       initContainers:
         - name: derive
           image: {{ .Values.image | quote }}

@@ -63,7 +63,7 @@ spec:
   template:
     spec:
       restartPolicy: Never
-      {{- include "fleetwarm.podSecurity" $ | nindent 6 }}
+      {{- include "fleetwarm.pod" $ | nindent 6 }}
       containers:
         - name: none
           image: {{ quote $.Values.image }}
@@ -97,7 +97,7 @@ spec:
       restartPolicy: Never
       terminationGracePeriodSeconds: 1
       automountServiceAccountToken: false
-      {{- include "fleetwarm.podSecurity" $ | nindent 6 }}
+      {{- include "fleetwarm.pod" $ | nindent 6 }}
       containers:
         - name: members
           image: {{ quote $.Values.image }}

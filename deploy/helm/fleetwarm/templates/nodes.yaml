@@ -49,7 +49,7 @@ spec:
         prometheus.io/port: "7400"
     spec:
       automountServiceAccountToken: false
-      {{- include "fleetwarm.podSecurity" . | nindent 6 }}
+      {{- include "fleetwarm.pod" . | nindent 6 }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
