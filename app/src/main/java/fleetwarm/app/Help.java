@@ -42,7 +42,7 @@ final class Help {
 
   private static final String KEY_OPTION =
       """
-        --key-file FILE        The fleet key. Default: FLEETWARM_KEY_FILE, else
+        --key-file FILE        The service's key. Default: FLEETWARM_KEY_FILE, else
                                fleetwarm/fleet.key in XDG_CONFIG_HOME or ~/.config.
       """;
 
