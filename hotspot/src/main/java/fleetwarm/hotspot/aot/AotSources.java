@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 
@@ -195,7 +196,17 @@ public final class AotSources {
     }
     lines.add(line("jar", file));
     try (JarFile jar = open(file)) {
+      refuseOddManifest(jar);
       return Objects.requireNonNullElse(attributesOf(jar).getValue("Class-Path"), "");
+    }
+  }
+
+  /** A loader finds the manifest however it is spelt, but a cached class would have none. */
+  private static void refuseOddManifest(JarFile jar) throws IOException {
+    for (String name : jar.stream().map(JarEntry::getName).toList()) {
+      if (name.equalsIgnoreCase(JarFile.MANIFEST_NAME) && !name.equals(JarFile.MANIFEST_NAME)) {
+        throw new IOException(jar.getName() + " has " + name + "; spell that in capitals");
+      }
     }
   }
 
