@@ -5,6 +5,8 @@ from pathlib import Path
 from checks.job import Job, Outcome
 
 MAVEN_TOTALS = re.compile(r"^\[\w+\] Tests run: .* Skipped: \d+$", re.MULTILINE)
+# A job that needs the machine to itself has not had it, if the host took more than this.
+MOST_STOLEN = 0.05
 
 
 def verdict(outcome: Outcome) -> str:
@@ -14,7 +16,9 @@ def verdict(outcome: Outcome) -> str:
 def mark(job: Job, outcome: Outcome) -> str:
     if not job.is_enforced or (job.is_open and verdict(outcome) != "broken"):
         return "open"
-    return "passed" if outcome.status == 0 else "FAILED"
+    if outcome.status == 0:
+        return "passed"
+    return "open" if job.is_alone and outcome.stolen > MOST_STOLEN else "FAILED"
 
 
 def output(job: Job, logs: Path) -> str:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from checks import catalog, report, schedule
 from checks.costs import Cost
-from checks.job import Job
+from checks.job import Job, Outcome
 
 
 class RunnerTest(unittest.TestCase):
@@ -36,6 +36,12 @@ class RunnerTest(unittest.TestCase):
     def test_summary_fails_for_an_open_case_that_cannot_run(self):
         jobs = self.job("open", "exit 2", is_open=True), self.job("timed", "exit 2", is_enforced=False)
         self.assertEqual(self.summary(*jobs), (False, "0 passed, 1 failed, 1 skipped"))
+
+    def test_mark_excuses_only_a_job_that_needs_the_machine_and_did_not_get_it(self):
+        def mark(is_alone, stolen):
+            return report.mark(self.job("late", "", is_alone=is_alone), Outcome(1, Cost(1, 1), stolen))
+
+        self.assertEqual([mark(True, 0.3), mark(True, 0.02), mark(False, 0.3)], ["open", "FAILED", "FAILED"])
 
     def test_run_takes_the_longest_first_and_waits_for_cores(self):
         jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo ends >>order") for name in ("short", "long")]
