@@ -79,6 +79,9 @@ public class Sharer implements Installer<Object> {
       case "busy": // true or false: whether its one thread is within a long call
         isBusy = Boolean.parseBoolean(words[1]);
         return words[1];
+      case "close":
+        sharing.close();
+        return "closed";
       case "code":
         return hasCode ? "shared" : "none";
       default: // stat NAME

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ final class Sightings {
     boolean hasTimedOut;
     boolean hasHungUp;
     boolean hasEnded;
+    volatile boolean stays;
     long endedAtMs;
 
     Sighting(Request.Follow follow, long atMs, Reply reply, @Nullable Sighting before) {
@@ -95,7 +97,7 @@ final class Sightings {
     /** One that was silent is not, as the many that move or end would soon crowd it out. */
     synchronized boolean isPast(long nowMs) {
       Contact contact = contact(nowMs);
-      return contact == Contact.GONE || (contact == Contact.LOST && !hasTimedOut);
+      return contact == Contact.GONE || (contact == Contact.LOST && !hasTimedOut && !stays);
     }
 
     boolean isForgotten(long nowMs) {
@@ -112,6 +114,10 @@ final class Sightings {
   private static final class Book {
     final Map<Key, Sighting> sightings = new ConcurrentHashMap<>();
     volatile long wholeFromMs = Long.MIN_VALUE;
+
+    synchronized void lacksOneUntil(long ms) {
+      wholeFromMs = Math.max(wholeFromMs, ms);
+    }
   }
 
   private final Map<String, Book> byOwner = new ConcurrentHashMap<>();
@@ -135,7 +141,7 @@ final class Sightings {
                   ? before
                   : new Sighting(follow, nowMs, reply, before));
     } else {
-      book.wholeFromMs = nowMs + OVERFLOW_MS;
+      book.lacksOneUntil(nowMs + OVERFLOW_MS);
     }
   }
 
@@ -153,8 +159,28 @@ final class Sightings {
           });
     }
     Iterator<Sighting> oldest = gone.values().iterator();
-    while (oldest.hasNext() && (oldest.next().isForgotten(nowMs) || gone.size() > MOST_GONE)) {
+    while (oldest.hasNext() && oldest.next().isForgotten(nowMs)) {
       oldest.remove();
+    }
+    while (gone.size() > MOST_GONE) {
+      crowdOut(gone.keySet().iterator().next(), nowMs);
+    }
+  }
+
+  /** Drops both polls of an instance. If it may still run, it takes its own service's room. */
+  private void crowdOut(Key key, long nowMs) {
+    Sighting last = Objects.requireNonNull(gone.remove(key));
+    Sighting other = gone.remove(new Key(key.fingerprint(), key.id(), !key.isBeside()));
+    last = other != null && other.number > last.number ? other : last;
+    if (last.contact(nowMs) != Contact.LOST) {
+      return;
+    }
+    Book book = bookOf(key.fingerprint());
+    if (book.sightings.size() < MOST) {
+      last.stays = true;
+      book.sightings.putIfAbsent(key, last);
+    } else {
+      book.lacksOneUntil(last.atMs + Roll.MEMORY_MS);
     }
   }
 

@@ -11,8 +11,10 @@ import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roll;
 import fleetwarm.protocol.Roll.Contact;
 import fleetwarm.protocol.Scope;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,8 @@ class SightingsTest {
   private static final Hash BUILD = Hash.of(new byte[1]);
   private static final Request.Follow POLL =
       new Request.Follow(BUILD, "", Cursor.START, 0, Census.WARM);
+  private static final Request.Follow GOODBYE =
+      new Request.Follow(BUILD, "", Cursor.lookingBack(0, 0), 0, Census.ENDING);
 
   private final Sightings sightings = new Sightings(0);
   private final Caller caller = new Caller();
@@ -44,6 +48,33 @@ class SightingsTest {
     assertThat(contacts(sightings, 1 + Roll.RETURN_MS)).containsExactly(Contact.LOST);
   }
 
+  @Test
+  void roll_aCrowdHasEndedSince_keepsOnlyTheLostInstance() {
+    for (int id = 0; id < 40_000; id++) {
+      Caller proxied = new Caller();
+      proxied.id = id;
+      proxied.isClosed = true;
+      sightings.note(POLL, proxied, 0);
+      proxied.number++;
+      if (id > 0) {
+        sightings.note(GOODBYE, proxied, 0);
+      } else {
+        sightings.forgetThoseGone(0);
+        sightings.forgetThoseGone(Roll.RETURN_MS);
+      }
+    }
+    sightings.forgetThoseGone(Roll.RETURN_MS);
+    sightings.forgetThoseGone(2 * Roll.RETURN_MS);
+
+    Roll roll = sightings.roll(new Member(1, 1, 0), BUILD, /* isRevoked= */ true, 9_000);
+    Set<Long> unended = new HashSet<>();
+    roll.instances().forEach(each -> unended.add(each.id()));
+    roll.instances().stream()
+        .filter(each -> each.contact() == Contact.GONE)
+        .forEach(each -> unended.remove(each.id()));
+    assertThat(unended).containsExactly(0L);
+  }
+
   private static List<Contact> contacts(Sightings of, long nowMs) {
     return of.roll(new Member(1, 1, 0), BUILD, /* isRevoked= */ true, nowMs).instances().stream()
         .map(Roll.Instance::contact)
@@ -51,6 +82,8 @@ class SightingsTest {
   }
 
   private static final class Caller implements Reply {
+    long id;
+    long number;
     boolean isClosed;
     boolean wasReset;
 
@@ -71,7 +104,12 @@ class SightingsTest {
 
     @Override
     public long caller() {
-      return 7;
+      return id;
+    }
+
+    @Override
+    public long number() {
+      return number;
     }
 
     @Override

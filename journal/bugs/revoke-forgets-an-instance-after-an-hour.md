@@ -1,0 +1,11 @@
+# `revoke` forgets an instance after an hour of silence (open)
+
+**Found by** a model, by reading.
+
+**Shows as.** `revoke` exits with 0 while a frozen instance has the code.
+
+**Cause.** A node keeps each instance's last word for an hour.
+
+**Fix.** None was built. Without that limit, one dead host would fail each `revoke` of its build for good, as the nodes do not remember `--ended`.
+
+**Test.** `faults/client/revoke-forgets-an-instance-after-an-hour`, which is expected to fail.
