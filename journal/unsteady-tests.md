@@ -24,6 +24,14 @@ The first is surer, but knows only one race. The second needs no busy cores, and
 Plain overload found two more. A rollout's report left out a fault that came after the end of its plot. And 4 of 20 seeders published no entry for a method that kept faulting:
 a caller's compile had cleared its count of relapses first, so its own compile got no second try. With that mended, `first-exception-has-no-message` passed 21 times of 21 beside the whole suite.
 
+## A machine that is slower than the table
+
+The scheduler planned for 70% of the cores by `costs.tsv`. In a run where two of 1,007 jobs failed, the 30 jobs whose times we have took 38% more CPU time than the table says, so that plan left no slack. On another day the host of the virtual machine took 25 to 40% of its time. Beside other work, two integration tests then ran out of their 30 s.
+
+A newer table would fit only the machine that measured it. So the scheduler also reads the kernel's idle time, and falls back to half of its room. It never waits for a quiet machine, so a run still ends.
+
+The cases of `faults/deadlines` need the machine to themselves. If the host takes over 5% of it, their failure is reported and fails nothing. That figure is a guess. It can hide a real miss on such a host, and each job's line says how much was taken.
+
 ## What it cannot tell
 
 The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.
