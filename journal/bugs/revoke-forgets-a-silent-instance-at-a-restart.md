@@ -6,6 +6,8 @@
 
 **Cause.** Rolls are only in memory.
 
-**Fix.** None was tried. A stored roll would list each instance that ended while the node was down as lost, so `revoke` would fail after most restarts.
+**What failed.** A trial build wrote the whole roll into the node's store each second, and read it at a start. The case then passed. But `revoke` exited with 1 for an instance that had ended in order, both just before its node crashed and during an orderly restart. Each was run once, on one node.
+
+To a node that returns, an instance that has ended meanwhile and one that is frozen look the same. So a stored roll trades this bug for an hour of false failures after ordinary restarts. Storing only those that are already known to be silent would narrow the bug, but not pass this case. That was not built.
 
 **Test.** `faults/client/revoke-forgets-a-silent-instance-at-a-restart`, which is expected to fail.
