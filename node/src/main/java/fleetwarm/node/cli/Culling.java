@@ -98,8 +98,8 @@ final class Culling {
   }
 
   /** Call it last, so that a build which was spared keeps its attachments. */
-  void retireAttachments(List<Build> builds) throws IOException, InterruptedException {
-    retireUnused(Attachments.goingWith(retired, builds));
+  List<Build> attachmentsLeftOver(List<Build> builds) {
+    return Attachments.goingWith(retired, builds);
   }
 
   private static String objection(Build chosen, Build now, long cutoffMs) {

@@ -93,7 +93,7 @@ final class RetireCommand implements Callable<Integer> {
             places() > 0 ? Math.min(cutoffMs, build.lastSeenInUseEpochMs()) : cutoffMs;
         culling.retire(build, spareAfterMs, wanted == null);
       }
-      culling.retireAttachments(survey.builds());
+      culling.retireUnused(culling.attachmentsLeftOver(survey.builds()));
       if (builds.isEmpty()) {
         out.println("no build is to be retired");
       }
