@@ -1,4 +1,4 @@
-# The pod that Helm waits for takes a node's quota (open)
+# The pod that Helm waits for takes a node's quota
 
 **Found by** a model tester.
 
@@ -6,6 +6,8 @@
 
 **Cause.** [The fix for `--wait`](helm-wait-passes-with-no-node.md) added a pod, which Helm makes first.
 
-**Fix.** None yet.
+**Fix.** A namespace with a quota gets no such pod.
 
-**Test.** `faults/cluster/ready-pod-takes-a-nodes-quota`, which is expected to fail.
+**Cost.** There `--wait` again passes with no node. Helm's user must be able to list quotas.
+
+**Test.** `faults/cluster/ready-pod-takes-a-nodes-quota`, which failed before the fix.

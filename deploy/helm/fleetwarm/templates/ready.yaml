@@ -2,6 +2,8 @@
 An upgrade restarts no node, and needs none if one is ready. "helm template" sees no cluster, and gets none. */}}
 {{- $nodes := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
 {{- if and (lookup "v1" "PersistentVolumeClaim" .Release.Namespace "") (not ($nodes.status).readyReplicas) }}
+{{- /* Under a quota it could take the room of a node or a Job. */}}
+{{- if not (lookup "v1" "ResourceQuota" .Release.Namespace "").items }}
 {{- $name := print .Release.Name "-ready" }}
 {{- $little := dict "cpu" "100m" "memory" "64Mi" }}
 apiVersion: apps/v1
@@ -43,4 +45,5 @@ spec:
             failureThreshold: 1
           resources: {{ (.Values.jobs).resources | default (dict "requests" $little "limits" $little) | toJson }}
           {{- include "fleetwarm.containerSecurity" . | nindent 10 }}
+{{- end }}
 {{- end }}
