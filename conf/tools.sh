@@ -213,6 +213,8 @@ if [ "${1-}" != java ] && is_listed tool "${1-}"; then
   [ "$1" != relay ] || amends="$amends relay"
   # With glibc's default of eight arenas a core, a busy node holds over 100 MB that it has freed.
   export MALLOC_ARENA_MAX="${MALLOC_ARENA_MAX:-2}"
+  # A node tells a reset from a timeout by the system's words, which this keeps untranslated.
+  export LANGUAGE=C
   start='exec'
   run_java node -cp "$home/lib/tools/*" fleetwarm.node.cli.Main "$@"
 fi
