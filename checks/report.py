@@ -7,18 +7,25 @@ from checks.job import Job, Outcome
 MAVEN_TOTALS = re.compile(r"^\[\w+\] Tests run: .* Skipped: \d+$", re.MULTILINE)
 # A job that needs the machine to itself has not had it, if the host took more than this.
 MOST_STOLEN = 0.05
+# What those jobs print for a breach that is no matter of time.
+NOT_LATENESS = re.compile(r"^BROKEN (?!B7/C5 )|a node has exited", re.MULTILINE)
 
 
 def verdict(outcome: Outcome) -> str:
     return {0: "right", 1: "wrong"}.get(outcome.status, "broken")
 
 
-def mark(job: Job, outcome: Outcome) -> str:
+def lacked_the_machine(job: Job, outcome: Outcome, logs: Path) -> bool:
+    is_starved = job.is_alone and outcome.stolen > MOST_STOLEN
+    return is_starved and outcome.status in (1, 2) and not NOT_LATENESS.search(output(job, logs))
+
+
+def mark(job: Job, outcome: Outcome, logs: Path) -> str:
     if not job.is_enforced or (job.is_open and verdict(outcome) != "broken"):
         return "open"
     if outcome.status == 0:
         return "passed"
-    return "open" if job.is_alone and outcome.stolen > MOST_STOLEN else "FAILED"
+    return "unfair" if lacked_the_machine(job, outcome, logs) else "FAILED"
 
 
 def output(job: Job, logs: Path) -> str:
@@ -29,22 +36,25 @@ def one(job: Job, outcome: Outcome, logs: Path) -> None:
     took = f"{outcome.cost.wall_s:.0f} s, {outcome.cost.cpu_s:.0f} s of CPU"
     if outcome.stolen >= 0.01:
         took += f", {outcome.stolen:.0%} of the machine's time stolen"
-    line = f"{mark(job, outcome):6} {verdict(outcome):6} {job.area}/{job.name} ({took})"
+    line = f"{mark(job, outcome, logs):6} {verdict(outcome):6} {job.area}/{job.name} ({took})"
     print(line, *MAVEN_TOTALS.findall(output(job, logs)), sep="\n", flush=True)
 
 
 def summary(outcomes: dict[Job, Outcome], logs: Path) -> bool:
     """Returns whether every enforced job passed."""
-    failed = [job for job, outcome in outcomes.items() if mark(job, outcome) == "FAILED"]
-    reported = [verdict(outcome) for job, outcome in outcomes.items() if mark(job, outcome) == "open"]
-    for job in failed:
+    marks = {job: mark(job, outcome, logs) for job, outcome in outcomes.items()}
+    failed = [job for job in outcomes if marks[job] == "FAILED"]
+    unfair = [job for job in outcomes if marks[job] == "unfair"]
+    reported = [verdict(outcome) for job, outcome in outcomes.items() if marks[job] == "open"]
+    for job in unfair + failed:
         print(f"== {job.name}", *output(job, logs).splitlines()[-80:], sep="\n")
-    for job in failed:
+    for job in unfair + failed:
         one(job, outcomes[job], logs)
     print(f"Logs are in {logs}")
     print(
         f"Of the open cases, {reported.count('wrong')} went wrong as expected, {reported.count('right')} were right,",
         f"and {reported.count('broken')} could not run.",
     )
-    print(f"{len(outcomes) - len(failed) - len(reported)} passed, {len(failed)} failed, {len(reported)} skipped")
+    skipped = len(reported) + len(unfair)
+    print(f"{len(outcomes) - len(failed) - skipped} passed, {len(failed)} failed, {skipped} skipped")
     return not failed

@@ -38,10 +38,13 @@ class RunnerTest(unittest.TestCase):
         self.assertEqual(self.summary(*jobs), (False, "0 passed, 1 failed, 1 skipped"))
 
     def test_mark_excuses_only_a_job_that_needs_the_machine_and_did_not_get_it(self):
-        def mark(is_alone, stolen):
-            return report.mark(self.job("late", "", is_alone=is_alone), Outcome(1, Cost(1, 1), stolen))
+        def mark(is_alone=True, stolen=0.3, status=1, said="BROKEN B7/C5 feed within 2 s"):
+            (self.logs / "late.log").write_text(said)
+            return report.mark(self.job("late", "", is_alone=is_alone), Outcome(status, Cost(1, 1), stolen), self.logs)
 
-        self.assertEqual([mark(True, 0.3), mark(True, 0.02), mark(False, 0.3)], ["open", "FAILED", "FAILED"])
+        self.assertEqual(mark(), "unfair")
+        for other in {"is_alone": False}, {"stolen": 0.02}, {"status": 124}, {"said": "BROKEN B6/C2/C3 lost"}:
+            self.assertEqual(mark(**other), "FAILED", other)
 
     def test_run_takes_the_longest_first_and_waits_for_cores(self):
         jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo ends >>order") for name in ("short", "long")]
