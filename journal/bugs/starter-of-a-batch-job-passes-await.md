@@ -10,6 +10,6 @@
 
 **Not chosen.** The kernel's sum for ended children (`cutime`) does not say what they were, so a job that runs a compressor would fail.
 
-**Cost.** Up to a twentieth of a core in a seeder that has children. A JVM's time after the last look is not counted.
+**Cost.** Up to a twentieth of a core in a seeder that has children. A JVM's time after the last look is not counted, nor is one with another name than `java`, such as `javac`. A model tester showed that a job whose ten short `java` tools add up to more than its own time now fails `await`, though its own code is saved. It does so too if the child is a seeder itself.
 
 **Test.** `faults/seeding/starter-of-a-batch-job-passes-await`, which failed before the fix. Its control now runs a busy tool that is no JVM.
