@@ -8,7 +8,7 @@ MAVEN_TOTALS = re.compile(r"^\[\w+\] Tests run: .* Skipped: \d+$", re.MULTILINE)
 # A job that needs the machine to itself has not had it, if the host took more than this.
 MOST_STOLEN = 0.05
 # What those jobs print for a breach that is no matter of time.
-NOT_LATENESS = re.compile(r"^BROKEN (?!B7/C5 )|a node has exited", re.MULTILINE)
+NOT_LATENESS = re.compile(r"^BROKEN (?!B7/C5 |B8 a start within)|a node has exited", re.MULTILINE)
 
 
 def verdict(outcome: Outcome) -> str:

@@ -157,3 +157,7 @@ c0d4fbfc had dropped the collection that ZGC was made to start every 0.1 s. It i
 | 1,200 to 1,349 | 50 | cb891170, before its last rebase |
 
 That falls short of 2,000, and none ran on the last commit. The machine was overloaded, and the run was stopped for the checks' sake.
+
+## After the bug fixes
+
+`fleetwarm lab fuzz --java --batch 50 --collectors Z,G1,Serial,Z,Parallel` found no fault in seeds 40,000 to 40,199 at bd6ffca1, nor in 40,200 to 40,999 at ababee9c. Both runs were stopped for lack of CPU time, short of the 2,000 seeds that we aim at.
