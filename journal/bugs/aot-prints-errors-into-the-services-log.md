@@ -10,4 +10,4 @@
 
 **Cost.** Such a service loads its classes as plain `java` does, until its `-Xlog` is changed.
 
-**Test.** `faults/aot/aot-prints-errors-into-the-services-log`, which failed without the fix. Its controls and the launcher's advice must use the cache. Its other steps must use it or say why not.
+**Test.** `faults/aot/aot-prints-errors-into-the-services-log`, which failed without the fix. Its controls and the launcher's advice must use the cache. Its other steps must use it or say why not. Such a start must still get shared code, under G1 and under ZGC.

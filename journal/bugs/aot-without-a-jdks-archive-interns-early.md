@@ -10,4 +10,4 @@
 
 **Cost.** A runtime that `jlink` made without `--generate-cds-archive` gets no AOT cache, and nor does a layout of objects for which the JDK has no archive. The changelog has an upgrade step.
 
-**Test.** `faults/aot/aot-without-a-jdks-archive-interns-early`, which failed without the fix. Its control now has the JDK's archive, and so has the runtime of `aot-runs-stale-classes-of-a-linked-image`.
+**Test.** `faults/aot/aot-without-a-jdks-archive-interns-early`, which failed without the fix. Its control now has the JDK's archive, and so has the runtime of `aot-runs-stale-classes-of-a-linked-image`. A start for which `prepare` has refused must still get shared code.

@@ -2,6 +2,8 @@
 # With --aot, a service that sends the JVM's warnings somewhere and has ZGC gets errors there that plain java does not print.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/aot.sh"
+. "$here/../../lib/claims/claims.sh"
+. "$here/../../lib/service.sh"
 
 # both TITLE OPTION...
 both() {
@@ -29,4 +31,13 @@ jvm="-XX:+UseZGC -Xmx512m"
 both "warnings to stderr, and ZGC" -Xlog:disable -Xlog:all=warning:stderr
 both "the same, with the launcher's advice" -Xlog:disable '-Xlog:all=warning,aot*=off,cds*=off:stderr'
 used_cache
+
+service Main
+for options in "-XX:+UseG1GC $opens" -XX:+UseZGC; do
+  jvm="$options -Xmx512m -Xlog:disable -Xlog:all=warning:stderr"
+  seed -jar Main.jar
+  prepare -jar Main.jar
+  warm_start "shared code with $jvm" Main.mix -jar Main.jar
+  grep -q 'starting without the AOT cache.* -Xlog' got.err || used_cache
+done
 finish

@@ -2,6 +2,8 @@
 # With --aot and options for which the JDK has no archive of classes, the literals of classes that are not yet loaded are already interned, so intern() and == answer differently.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/aot.sh"
+. "$here/../../lib/claims/claims.sh"
+. "$here/../../lib/service.sh"
 cat >Main.java <<'END'
 public class Main {
   public static void main(String[] a) {
@@ -25,4 +27,9 @@ jvm="$jvm -XX:ObjectAlignmentInBytes=16 -Xlog:aot*=off,cds*=off"
 prepare -jar app.jar card-payment
 [ -s aot/fleetwarm.aot ] || grep -q 'no archive of classes' prepare.log || broken "$(cat prepare.log)"
 start "a literal of a later class" -jar app.jar partial-refund
+
+service Shop
+seed -jar Shop.jar
+prepare -jar Shop.jar
+warm_start "shared code with the same options" Shop.mix -jar Shop.jar
 finish
