@@ -1,0 +1,40 @@
+import json
+import sys
+from pathlib import Path
+
+from boxes import Network, run
+from kubelet import eventually
+from kubernetes import ControlPlane
+
+launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
+home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+HOSTS = [{"pool": "web", "kubernetes.io/arch": "amd64"}, {"pool": "thrifty", "kubernetes.io/arch": "arm64"}]
+
+
+def admitted(pool):
+    metadata = {"name": "shop", "annotations": {"fleetwarm/key-secret": "fleetwarm-shop"}}
+    spec = {"containers": [{"name": "shop", "image": "shop"}], "nodeSelector": {"pool": pool}}
+    pod = {"apiVersion": "v1", "kind": "Pod", "metadata": metadata, "spec": spec}
+    done = api.call("kubectl create --dry-run=server -o json -f -", text=json.dumps(pod))
+    return done.returncode == 0 and json.loads(done.stdout)["spec"]
+
+
+def has_a_host(pool):
+    selector = eventually("the pod is admitted", lambda: admitted(pool))["nodeSelector"]
+    count = sum(selector.items() <= labels.items() for labels in HOSTS)
+    print(f"== the hosts that fit {selector}\nexpected: 1\ngot:      {count}")
+    return count == 1
+
+
+try:
+    run("mount", "-t", "tmpfs", "none", work)
+    Network()
+    api = ControlPlane(work)
+    api.must("helm install fleetwarm -n fleetwarm --create-namespace", home / "deploy/helm/fleetwarm")
+    eventually("a pod opts in", lambda: "fleetwarm:0.1.0" in json.dumps(admitted("web")))
+    assert has_a_host("web"), "the control, a pool of x86-64 hosts, failed"
+    is_right = has_a_host("thrifty")
+except Exception as failure:
+    print("the case could not run:", repr(failure))
+    sys.exit(2)
+sys.exit(int(not is_right))
