@@ -96,7 +96,7 @@ static void note_log(JvmOptions *jvm, const char *option) {
   if (MATCHES(output, "", "stdout", "#0")) jvm->output_decorators = decorators;
   const char *tags = before(after(option, ':'), ':');
   jvm->may_log_archives |=
-      MATCHES(tags, "", "all*", "*,all*") && !MATCHES(tags, "*,aot[*]=off,cds[*]=off");
+      MATCHES(tags, "", "all*", "*,all*") && !MATCHES(tags, "all=off", "*,aot[*]=off,cds[*]=off");
 }
 
 void note_for_aot(JvmOptions *jvm, const char *option, const char *value) {
