@@ -1,0 +1,11 @@
+# A revoke misses another service's start from an AOT cache (open)
+
+**Found by** a model tester.
+
+**Shows as.** `revoke` of an AOT cache exits with 0 while an instance with another service's key runs from that file.
+
+**Cause.** `AotWatch` follows the file's build in the service of the instance's key, and not in the one that the folder's key names. bd6ffca1 fails too.
+
+**Fix.** None was tried.
+
+**Test.** `faults/aot/revoke-misses-another-services-aot-start`, which is expected to fail.
