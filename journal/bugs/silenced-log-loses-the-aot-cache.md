@@ -1,11 +1,13 @@
-# A silenced log loses the AOT cache (open)
+# A silenced log lost the AOT cache
 
-**Found by** a model tester.
+**Found by** a model tester, in [the fix for errors in the log](aot-prints-errors-into-the-services-log.md).
 
-**Shows as.** With `-Xlog:all=off` and ZGC or `--add-opens`, a start does without its AOT cache, although `prepare` has passed.
+**Showed as.** With `-Xlog:all=off` and ZGC or `--add-opens`, a service started without its AOT cache.
 
-**Cause.** `note_log` in `aot_options.c` matches `all` at any level. Since 8dfa9c55 that costs the file. bd6ffca1 passes.
+**Cause.** The launcher took `all` at any level for a log that would show the JVM's errors.
 
-**Fix.** None was tried.
+**Fix.** It leaves out `all=off`.
 
-**Test.** `faults/aot/silenced-log-loses-the-aot-cache`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `faults/aot/silenced-log-loses-the-aot-cache`, which the tester saw fail without the fix.
