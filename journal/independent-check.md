@@ -1,3 +1,71 @@
+# The last check of the bug fixes, at 0cb3b017
+
+Both testers are models, and wrote none of the product. **No record shows a lost entry or a wrong one. The 2 s were often missed,** on cores
+that were saturated, at a machine load of 85 to 150 on 32 cores for the last runs. No run had idle cores, so these runs neither confirm the 2 s nor rule out a cause in the product.
+
+## Records under overlapping faults
+
+"All" is kills, power cuts, pauses, cuts, lost and old disks, twins, disk faults, clocks, herds, key rotation, changes of members, `retire`, `pin`, `revoke`
+and `expire`, drawn at random, so a run need not meet each. Routed runs drop real packets, and have no twins or slow links. A run has 80 to 180 s of faults.
+Waits are the worst, in ms, while a majority was ready. Writers were slowed more in 95103 to 95107. The rig is not in this repository.
+
+| Commit | Seed | Nodes | Faults | Saved | Fetch | Pack | Feed | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0cb3b017 | 95101 | 3 | All | 15,722 | 864 | 2,220 | 2,313 | **Late; a false success of `revoke`** (1) |
+| 0cb3b017 | 95102 | 5 | All, routed | 22,041 | 2,100 | 3,784 | 3,469 | **Late** |
+| 0cb3b017 | 95103 | 5 | All | 12,742 | 2,712 | 4,741 | 3,830 | **Late,** a revocation too (3,010); status 1 (2, 3) |
+| 0cb3b017 | 95104 | 3 | All, routed | 14,209 | 1,049 | 1,350 | 1,355 | Passed |
+| 0cb3b017 | 95105 | 5 | All, routed | 11,408 | 878 | 3,523 | 2,042 | **Late** |
+| 0cb3b017 | 95106 | 3 | All | 9,252 | 786 | 1,932 | 1,752 | Passed |
+| 207587ca | 95107 | 3 | All, routed | 9,450 | 1,478 | 4,145 | 3,012 | **Late** (3) |
+| bd6ffca1 | 91001 | 3 | All | 10,372 | 1,858 | 3,570 | 3,120 | **Late;** status 1 (4) |
+| bd6ffca1 | 91002 | 5 | | | | | | Stopped at once: it shared ports with 91001 |
+| bd6ffca1 | 91003 | 5 | All | 7,584 | 2,417 | 4,208 | 4,680 | **Late;** status 1 (3, 4) |
+| bd6ffca1 | 91004 | 3 | Pauses, cuts, commands | 16,129 | 1,577 | 3,178 | 3,818 | **Late** |
+| bd6ffca1 | 91005 | 3 | Lost disks, members, commands | 14,074 | 2,132 | 3,225 | 3,356 | **Late,** a revocation too (2,522) |
+| bd6ffca1 | 91006 | 5 | Lost disks, twins, cuts, commands | 14,979 | 2,321 | 3,319 | 3,632 | **Late,** a revocation too (2,129) |
+| bd6ffca1 | 92008 | 3 | Cuts, commands, routed | 16,758 | 1,296 | 3,576 | 2,402 | **Late** |
+| bd6ffca1 | 92009 | 3 | All, routed | 7,030 | 2,053 | 6,533 | 4,850 | **Late** |
+| bd6ffca1 | 92010 | 3 | Pauses, `revoke`, routed | 8,814 | 654 | 1,127 | 1,133 | Passed |
+| bd6ffca1 | 91011 | 7 | Kills, lost disks, members | 3,560 | 1,555 | 3,390 | 3,505 | **Late** |
+| bd6ffca1 | 92012 | 3 | Pauses, cuts, routed | 9,150 | 794 | 1,632 | 1,006 | Passed |
+| bd6ffca1 | 92013 | 5 | Cuts, lost disks, members, routed | 9,530 | 982 | 2,869 | 2,550 | **Late** |
+
+1. `revoke` exited with 0 while a frozen embedder kept the code. A node had just been replaced, which fits the open case `client/revoke-forgets-a-silent-instance-at-a-restart`.
+2. A new rule was wrong: it blamed four fetches to which the rig gives only 500 ms. The record was judged again, and the run was not repeated.
+3. Some followers closed before a late entry came: 35 deliveries in 95103, after up to 3,627 ms, two in 95107, and two past 2.2 s in 91003.
+4. The rig's audit asked for a revoked build. In 91001 an older checker also misread a purge.
+
+The last tester judged all records again. It added the worst waits without the checker's 200 ms of slack, and six rules: a fetch brings only what was asked for;
+no fetch fails while a majority is ready; no publish to a build that is never dropped stays unsaved through 10 s of one; an embedder's shared value has a maker;
+a follower that outlives the faults has every entry, however busy the cores; and the final audit reaches every saved entry that was not retired.
+From 95103 on, the audit asks every member for a fifth of the entries. It cannot read a build that ends revoked (up to 477 entries in a run).
+
+## Upgrades to 0cb3b017
+
+Three nodes of each release got `kill -9` under their own clients' load. The clients were ended, so that none could send again, and the new nodes opened the folders.
+The code and claims of every saved entry were compared byte for byte: by name at each node, and in the packs of an old and a new client. No store was set aside.
+
+| From | How | Saved | Whole | Slowest save, ms |
+| --- | --- | --- | --- | --- |
+| 47fac62 | `kill -9` | 2,511 | All | 595 |
+| d6c36f9 | `kill -9` | 2,528 | All | 527 |
+| e0f0cbc | `kill -9` | 2,509 | All | 391 |
+| ad5bf258 | `kill -9` | 2,508 | All | 613 |
+| 5a990681 | `kill -9` | 2,518 | All | 671 |
+| 5a990681 | Rolling, while old and new clients save | 3,819 | All | 636 |
+| 5a990681 | The same, to 207587ca | 4,336 | All | 389 |
+
+## Not checked by these runs
+
+- Claims before and after an install, but for one late class; their speed; the 200 ms of a start; 800 instances at once.
+- The limits of requests, connections and packs; a disk with no room; `--accept-loss`; two nodes on one folder; finding the members from one address; the choice of a near node.
+- Unconfirmed nodes, slow links, twins, quotas, clocks, deleted files and relays, except by their effect on saves and answers.
+- Secrets and keys, but for a key's reach and rotation. Embedding, but for values, `save`, revocations and purges.
+- Seeding, `await`, fingerprints, the launcher, AOT caches and the small runtime. On the stock JVM, only the outputs and revocations of one small service were checked.
+- `--keep-last`, most of `expire` and `status`, `explain`, metrics, alerts, systemd, Kubernetes, Helm, the lab and all figures of speed.
+- Names, pins and revocations across an upgrade.
+
 # The independent check
 
 The check was designed and run by a model that wrote none of the product, and repeated by a second one
