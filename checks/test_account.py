@@ -1,4 +1,4 @@
-"""The README and the journal must account for every open bug."""
+"""The known issues and the journal must account for every open bug."""
 import re
 import unittest
 from pathlib import Path
@@ -8,8 +8,8 @@ from checks import ROOT, catalog
 
 class AccountTest(unittest.TestCase):
     def setUp(self):
-        section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-        self.issues = [line for line in section.splitlines() if line.startswith("- ")]
+        page = (ROOT / "docs/known-issues.md").read_text()
+        self.issues = [line for line in page.splitlines() if line.startswith("- ")]
         self.open = [case for case in catalog.cases(Path("fleetwarm")) if case.is_open]
 
     def test_known_issues_name_exactly_the_open_cases(self):

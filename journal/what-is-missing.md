@@ -1,6 +1,6 @@
 # What is missing
 
-[The known issues](../README.md#known-issues) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
+[The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
 
 **More bugs.** Every group of model testers has found new ones, and most fixes of the kill switch brought one. The last three testers found none in shared code and no lost save. They found four in `revoke` and five around AOT caches, so look there first.
 
