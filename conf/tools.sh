@@ -39,24 +39,9 @@ become() {
   exec "$@"
 }
 
-# As in main.c, for a checkout and for an installation with no compiled launcher.
-are_for_aot() (
-  shift
-  status=1
-  for word; do
-    case $word in
-    --) break ;;
-    --help | -h) exit 1 ;;
-    --aot* | --while* | --fetch) status=0 ;;
-    esac
-  done
-  exit $status
-)
-
 case $launcher:${1-}:${2-} in
 *:java:--help | *:doctor:--help) ;;
 *:--count-plain:*) exit 1 ;; # Only the compiled launcher can.
-compiled:prepare:*) if are_for_aot "$@"; then become_launcher "$home/fleetwarm" "$@"; fi ;;
 compiled:java:* | compiled:doctor:* | compiled:--stand-in:?*)
   case $1 in *:*) ;; *) become_launcher "$home/fleetwarm" "$@" ;; esac
   ;;
@@ -247,9 +232,13 @@ demo | lab)
     -cp "$home/lib/tools/*" fleetwarm.lab.Main "$@"
   ;;
 prepare)
-  if are_for_aot "$@"; then
-    fail "prepare --aot needs the compiled launcher, which takes Linux and a C compiler to build."
-  fi
+  for word; do
+    case $word in --aot | --aot=* | --fetch)
+      say "prepare ${word%%=*} is gone. Have the JDK make its own cache with -XX:AOTCacheOutput=FILE, and start with -XX:AOTCache=FILE, as docs/aot.md shows."
+      exit 2
+      ;;
+    esac
+  done
   case ${2--cp} in -cp | -classpath | --class-path*)
     prepare_archive || fail "cannot make $archive."
     echo "$archive"

@@ -8,14 +8,15 @@ COPY ${JAR} /app/service.jar
 WORKDIR /app
 
 # A Spring Boot jar gains much more from the cache if this image has its extracted copy instead.
-# Runs the service once, and keeps its classes in a JDK AOT cache. A Spring Boot service exits by
-# itself with this property; stop any other with --while. The heap is named because a share of a
-# large build machine could pass 32 GB, and the cache would then not fit the instances.
-RUN /opt/fleetwarm/fleetwarm prepare --aot /app/aot -- \
+# Runs the service once, and keeps its classes in the JDK's AOT cache; see docs/aot.md. A Spring
+# Boot service exits by itself with this property, and any other needs its own way to do so. The
+# heap is named because a share of a large build machine could pass 32 GB, and the cache would then
+# not fit the instances. Cached adapters would be code for the build machine's processor.
+RUN java -XX:AOTCacheOutput=/app/service.aot -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
   -XX:+UseG1GC -Xmx1g -Dspring.context.exit=onRefresh -jar /app/service.jar
 
 # Seeders and instances share the image, and differ only in FLEETWARM_OPTIONS and their key.
 # The collector is named because the JVM would pick another one in a small container.
 USER 10001
-ENTRYPOINT ["/opt/fleetwarm/fleetwarm", "java", "--aot", "/app/aot", "--", \
+ENTRYPOINT ["/opt/fleetwarm/fleetwarm", "java", "--", "-XX:AOTCache=/app/service.aot", \
   "-XX:+UseG1GC", "-XX:MaxRAMPercentage=70", "-jar", "/app/service.jar"]

@@ -1,4 +1,4 @@
-# aot-gives-no-lambdas-beside-the-agent (open)
+# aot-gives-no-lambdas-beside-the-agent
 
 **Found by** a model.
 
@@ -14,6 +14,6 @@ Shows: shop takes 3 classes of lambdas from the file and makes 1,633 anew. Plain
 
 Cause: `OtherAgents` gives no cached lambda once the JVM's count of redefinitions is above 0, and `Reliances.discarder` raises that count itself. This was read, and not confirmed by a patched build.
 
-**Fix.** None yet.
-
 **Test.** `faults/aot/aot-gives-no-lambdas-beside-the-agent`, which is expected to fail.
+
+**Fix.** `--aot` was [deleted](../one-way-in.md), and this case with it.

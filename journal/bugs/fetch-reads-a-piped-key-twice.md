@@ -1,4 +1,4 @@
-# A fetch reads a piped key twice (open)
+# A fetch reads a piped key twice
 
 **Found by** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `fetch` in `prepare.c` starts one JVM to ask and another to download, and each reads the key. bd6ffca1 fails too.
 
-**Fix.** None was tried.
-
 **Test.** `faults/aot/fetch-reads-a-piped-key-twice`, which is expected to fail.
+
+**Fix.** `--aot` was [deleted](../one-way-in.md), and this case with it.

@@ -106,7 +106,7 @@ def roll_out():
 
     wait_for("warm", instance, is_warm)
     for box in instance, seeder:
-        assert "/app/aot/fleetwarm.aot" in Path(f"/proc/{box.pid()}/maps").read_text(), f"{box.name} has no AOT cache"
+        assert "/app/service.aot" in Path(f"/proc/{box.pid()}/maps").read_text(), f"{box.name} has no AOT cache"
         assert box.stop() == 143, f"{box.name}: its status after SIGTERM"
         assert all(line.startswith("Picked up") for line in box.output().splitlines()), f"{box.name} complains"
     for node in nodes:

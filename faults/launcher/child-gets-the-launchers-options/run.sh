@@ -1,15 +1,15 @@
 #!/bin/sh
 # The launcher's own options show in getInputArguments, and reach a child that is started with its parent's command line.
 . "$(dirname "$0")/../../lib/common.sh"
-. "$here/../../lib/launcher/aot.sh"
+unset CLASSPATH
+for fee in 1 2; do
+  echo "public class Fees { public static int fee() { return $fee; } }" >Fees.java
+  compile v$fee Fees.java
+  "$bin/jar" -c -0 --date 2020-01-01T00:00:00Z -f fees$fee.jar -C v$fee Fees.class
+done
 compile main -cp v1 "$here/Main.java"
 echo 'Premain-Class: Main' >manifest
 "$bin/jar" cfm main.jar manifest -C main .
-cp -p fees1.jar fees.jar
-prepare -cp main.jar:fees.jar Main restart
-start 'control: no update' -cp main.jar:fees.jar Main restart
-end_of_control
-used_cache
 
 # both TITLE OPTIONS ARGUMENT...
 both() {
@@ -27,8 +27,7 @@ set -- -cp main.jar:fees.jar Main
 both 'the options of an instance' '' "$@" options
 both 'the options of a seeder with a limit on modules' '--seed --name v1' --limit-modules java.management "$@" options
 both 'the same, if the limit admits the agent' '--seed --name v1' --limit-modules java.management,java.instrument "$@" options
-both 'the options with --aot' '--aot aot' "$@" options
-both 'an update and a restart with --aot' '--aot aot --stats stats.json --cohort a' "$@" restart
+both 'an update and a restart' '--stats stats.json --cohort a' "$@" restart
 export JAVA_TOOL_OPTIONS=-javaagent:main.jar _JAVA_OPTIONS=-Dlast=1
 both 'the options after an earlier agent has asked for them' '' "$@" options
 finish

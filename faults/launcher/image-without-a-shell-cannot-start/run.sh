@@ -29,7 +29,7 @@ with_agent 'fleetwarm java' "$installed/fleetwarm" java --
 with_agent 'java on PATH' PATH="$installed/bin:$bin" java
 with_agent LD_PRELOAD LD_PRELOAD="$installed/lib/libfleetwarm.so" "$bin/java"
 
-unshare -rm sh -c 'mount --bind empty /usr/bin && exec "$@"' sh "$installed/fleetwarm" prepare --aot aot -- $jvm -jar app.jar >prepare.log 2>&1
-with_agent 'an AOT cache' "$installed/fleetwarm" java --aot aot --
+"$bin/java" $jvm -XX:AOTCacheOutput=app.aot -jar app.jar >prepare.log 2>&1
+with_agent 'an AOT cache' "$installed/fleetwarm" java -- -XX:AOTCache=app.aot
 grep -qs 'Hello source: shared objects file' loads.log || { cat prepare.log got.err >>report && wrong=1; }
 finish

@@ -19,8 +19,6 @@ public final class Notes extends Clients {
     long atS = System.currentTimeMillis() / 1_000;
     switch (command) {
       case "name" -> save(w[0], List.of(new Note(Note.Kind.NAME, w[1], atS))); // BUILD NAME
-      case "attach" -> // BUILD OWNER
-          save(w[0], List.of(new Note(Note.Kind.ATTACHED, hash(w[1]).toString(), atS)));
       case "history" -> history(w[0], number(w[1])); // PREFIX BUILDS
       case "pins" -> pin(w[0], number(w[1])); // BUILD TIMES
       default -> {

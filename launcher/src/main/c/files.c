@@ -75,9 +75,3 @@ List read_texts(const char *path) {
   for (size_t at = 0; at < length; at += strlen(bytes + at) + 1) ADD(&texts, bytes + at);
   return texts;
 }
-
-void make_folder(const char *path) {
-  if (!*path || exists(path)) return;
-  if (strchr(path, '/')) make_folder(folder_of(path));
-  mkdir(path, 0777);
-}

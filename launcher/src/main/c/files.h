@@ -25,6 +25,3 @@ const char *read_file(const char *path, size_t *length);
 
 // The texts of a file in which a NUL ends each, such as /proc/self/environ.
 List read_texts(const char *path);
-
-// With the folders above it. Whoever uses it finds out if that has failed.
-void make_folder(const char *path);

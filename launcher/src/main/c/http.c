@@ -17,7 +17,7 @@ enum { WAIT_FOR_A_NODE_S = 2 };
 static HttpAnswer answer_on(int link) {
   char status[sizeof "HTTP/1.1 200"] = "";
   if (recv(link, status, sizeof status - 1, MSG_WAITALL) < 0) return HTTP_SILENT;
-  return MATCHES(status, "* 200") ? HTTP_OK : MATCHES(status, "* 410") ? HTTP_GONE : HTTP_FAILED;
+  return MATCHES(status, "* 200") ? HTTP_OK : HTTP_FAILED;
 }
 
 static HttpAnswer ask_at(const struct addrinfo *node, const char *request) {
@@ -32,7 +32,7 @@ static HttpAnswer ask_at(const struct addrinfo *node, const char *request) {
   return answer;
 }
 
-HttpAnswer ask_node(const char *address, const char *method, const char *path) {
+HttpAnswer post_to_node(const char *address, const char *path) {
 #ifdef __GLIBC__
   // Since glibc 2.34 a static program has these two itself, whatever the linker warns of. Any other
   // would come from the system's libraries.
@@ -43,8 +43,8 @@ HttpAnswer ask_node(const char *address, const char *method, const char *path) {
   const char *host =
       *address == '[' ? before(address + 1, ']') : format("%.*s", (int)(colon - address), address);
   const char *request =
-      format("%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", method,
-             path, percent_encoded(address));
+      format("POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", path,
+             percent_encoded(address));
   struct addrinfo wanted = {.ai_socktype = SOCK_STREAM, .ai_flags = AI_NUMERICSERV}, *node;
   if (getaddrinfo(host, colon + 1, &wanted, &node) != 0) return HTTP_FAILED;
   HttpAnswer answer = HTTP_FAILED;

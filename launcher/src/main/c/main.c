@@ -10,7 +10,6 @@
 #include "messages.h"
 #include "plain_starts.h"
 #include "preload/preload.h"
-#include "prepare.h"
 #include "processes.h"
 #include "search.h"
 #include "service.h"
@@ -25,7 +24,7 @@ static void divide(const char *const *words, List *options, List *arguments) {
 
 _Noreturn static void run_tool(const char *home, const char *const *words) {
   if (!exists(SHELL)) {
-    fail("without " SHELL " there are only the commands java and prepare --aot.");
+    fail("without " SHELL " there are only the commands java and doctor.");
   }
   List command = {0};
   ADD(&command, SHELL, format("%s/conf/tools.sh", home), format("compiled:%s", home));
@@ -75,16 +74,6 @@ static const char *own_path(void) {
   return running && !is_same_file(path, running) ? running : path;
 }
 
-// The small runtime has a "prepare" too, which also gives the help for both.
-static bool are_for_aot(List options) {
-  bool names_aot = false;
-  for (size_t i = 0; i < options.count; i++) {
-    if (MATCHES(options.items[i], "--help", "-h")) return false;
-    names_aot |= MATCHES(options.items[i], "--aot*", "--while*", "--fetch");
-  }
-  return names_aot;
-}
-
 int main(int count, char **given) {
   if (count == 0) fail("the launcher was started without a name.");
   const char *path = own_path(), *self = real_path(path);
@@ -108,12 +97,7 @@ int main(int count, char **given) {
     tell_a_node(words[1], variable(HELPERS_WORDS));
     return 0;
   }
-  if (count == 3 && equal(words[0], "--for-prepare")) serve_prepare(words[1]);
   if (count > 4 && equal(words[0], PRELOADED)) stand_in(home, words[1], words + 3, words[2]);
   if (count > 1 && MATCHES(words[0], "java", "doctor")) run_java(home, words);
-  List options = {0}, arguments = {0};
-  if (count > 2 && equal(words[0], "prepare")) divide(words + 1, &options, &arguments);
-  if (!are_for_aot(options)) run_tool(home, words);
-  prepare_aot(home, options, arguments);
-  return 0;
+  run_tool(home, words);
 }

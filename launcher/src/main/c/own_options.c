@@ -14,7 +14,7 @@ static bool is_listed(const char *table, const char *kind, const char *option) {
 static void read_words(OwnOptions *own, const char *table, List words) {
   for (size_t i = 0; i < words.count && !own->wrong; i++) {
     const char *option = words.items[i], *name = before(option, '=');
-    bool takes_value = equal(name, "--aot") || is_listed(table, "value", name);
+    bool takes_value = is_listed(table, "value", name);
     if (takes_value && equal(name, option) && i + 1 < words.count) {
       option = format("%s=%s", name, words.items[++i]);
     }
@@ -23,7 +23,9 @@ static void read_words(OwnOptions *own, const char *table, List words) {
     } else if (takes_value && equal(name, option)) {
       own->wrong = format("%s needs a value", option);
     } else if (equal(name, "--aot")) {
-      own->aot = after(option, '=');
+      own->wrong =
+          "--aot is gone. Give the JDK's own -XX:AOTCache=FILE among the JVM's arguments, as "
+          "docs/aot.md shows";
     } else if (takes_value || is_listed(table, "flag", option)) {
       own->seeds |= equal(option, "--seed");
       own->may_seed |= MATCHES(option, "--seed", "--auto-seed");
@@ -35,7 +37,7 @@ static void read_words(OwnOptions *own, const char *table, List words) {
 }
 
 OwnOptions take_own_options(const char *home, List words) {
-  OwnOptions own = {.aot = ""};
+  OwnOptions own = {0};
   const char *table = read_file(format("%s/conf/commands", home), NULL);
   read_words(&own, table, split_words(variable("FLEETWARM_OPTIONS"), OURS));
   unsetenv("FLEETWARM_OPTIONS");

@@ -5,7 +5,6 @@
 
 typedef struct {
   List for_agent;     // Each with its value behind "=".
-  const char *aot;    // The folder, or the empty text.
   const char *wrong;  // What is wrong with them, or NULL.
   bool seeds, may_seed, wants_help;
   bool is_inherited;  // Whether it is FLEETWARM_OPTIONS that lets it seed.

@@ -33,7 +33,7 @@ static const char *cache_in(const char *words) {
   return value_of("--cache", words, variable("FLEETWARM_CACHE"));
 }
 
-List nodes_in(const char *words) {
+static List nodes_in(const char *words) {
   List nodes = {0};
   char *rest = (char *)format("%s", cache_in(words));
   for (const char *address; (address = strsep(&rest, ", \t\n"));) {
@@ -95,6 +95,6 @@ void tell_a_node(const char *cause, const char *words) {
   List nodes = nodes_in(words);
   for (size_t i = 0; i < nodes.count; i++) {
     // One that is silent may only be paused.
-    if (ask_node(nodes.items[i], "POST", path) != HTTP_FAILED) return;
+    if (post_to_node(nodes.items[i], path) != HTTP_FAILED) return;
   }
 }

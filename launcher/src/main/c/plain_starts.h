@@ -12,9 +12,6 @@
 // Starts that process if a cache is named, as start_unseen does. "words" are the agent's options.
 void count_plain_start(const char *home, const char *cause, const char *words);
 
-// The addresses of the cache that those options name.
-List nodes_in(const char *words);
-
 // As FleetKey.locate finds it, or the empty text if only the JVM can tell.
 const char *key_file_in(const char *words);
 

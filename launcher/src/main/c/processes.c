@@ -46,12 +46,6 @@ _Noreturn static void become_own(const char *const *command, const char *const *
   become(command[0], command);
 }
 
-int lasting(int descriptor) {
-  int copy = fcntl(descriptor, F_DUPFD, STDERR_FILENO + 1);
-  close(descriptor);
-  return copy;
-}
-
 void become_with_input(const char *const *command, const char *bytes, size_t length) {
   signal(SIGXFSZ, SIG_IGN);
   int file = memfd_create("input", 0);

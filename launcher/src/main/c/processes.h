@@ -51,6 +51,3 @@ void silence(int descriptor);
 
 // Waits for a child, and gives its status as a shell does.
 int status_of(int child);
-
-// Gives the descriptor a number that is no standard one, and that the next program keeps.
-int lasting(int descriptor);

@@ -3,13 +3,10 @@
 #include <string.h>
 #include <unistd.h>
 
-#include "aot_key.h"
-#include "aot_options.h"
-#include "aot_recipe.h"
-#include "aot_withdrawal.h"
 #include "doctor.h"
 #include "files.h"
 #include "installation.h"
+#include "jdk.h"
 #include "messages.h"
 #include "plain_starts.h"
 #include "processes.h"
@@ -17,44 +14,6 @@
 
 // ProcessHandle reads so much of a command line.
 enum { VISIBLE_BYTES = 4096 };
-
-// The JVM lists its classes, and AotTraining has the cache made once the traffic is enough.
-static bool add_training(List *command, const Jdk *jdk, const JvmOptions *jvm,
-                         const OwnOptions *own) {
-  if (!own->may_seed || jvm->unfit_option || strpbrk(own->aot, "%:")) return false;
-  if (own->examines) return true;
-  const char *class_list = keep_recipe(own->aot, recipe_for(jdk, jvm, agent_words(own)));
-  if (class_list) ADD(command, format("-XX:DumpLoadedClassList=%s", class_list));
-  return class_list;
-}
-
-static void add_aot_cache(List *command, const Jdk *jdk, JvmOptions *jvm, const OwnOptions *own) {
-  const char *folder = own->aot;
-  if (would_log_aot_errors(jvm)) {
-    say(
-        format("starting without the AOT cache in %s: the JVM would log errors about it. End the "
-               "tags of -Xlog with ',aot*=off,cds*=off'.",
-               folder));
-    return;
-  }
-  AotFit fit = check_aot_key(folder, jdk, jvm);
-  if (fit.name && is_aot_cache_withdrawn(folder, fit, agent_words(own))) {
-    drop_aot_cache(folder);
-    fit.misfit = "it is revoked, or was purged.";
-  }
-  if (fit.misfit) {
-    if (!add_training(command, jdk, jvm, own) || !own->seeds) {
-      say(format("starting without the AOT cache in %s: %s", folder, fit.misfit));
-    }
-    return;
-  }
-  jvm->has_archive = jvm->uses_aot = true;
-  ADD(command, format("-XX:SharedArchiveFile=%s", aot_cache_in(folder)),
-      format("-Dfleetwarm.jars=%llu", fit.stamp));
-  // Once an archive is named, the JVM calls errors what it otherwise does in silence, as under ZGC.
-  const char *output = jvm->output_decorators;
-  ADD(command, format("-Xlog:aot*=off,cds*=off%s", output ? format(":stdout:%s", output) : ""));
-}
 
 static void add_agent(List *command, const char *agent, const JvmOptions *jvm,
                       const OwnOptions *own) {
@@ -89,7 +48,6 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (own->script) ADD(command, format("-Dfleetwarm.script=%s", *own->script));
   if (own->may_seed && may_limit_avx(jdk, jvm))
     ADD(command, format("@%s/conf/seeder.options", home));
-  if (*own->aot) add_aot_cache(command, jdk, jvm, own);
   if (may_widen_profiles(jvm, own)) ADD(command, format("@%s/conf/profile.options", home));
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.

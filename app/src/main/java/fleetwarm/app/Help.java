@@ -140,9 +140,6 @@ final class Help {
                                code is shared where the classes are the same. May be repeated.
         --not-code PATH        A file or folder that is no part of the build, such as one of
                                compiled JSPs. Its code is not shared. May be repeated.
-        --aot FOLDER           Start from the AOT cache of 'fleetwarm prepare --aot', if the jars
-                               and the options are still the same. If there is none, --seed makes
-                               one from its traffic, and publishes it.
         --metrics HOST:PORT    Offer the statistics to Prometheus.
         --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
 
@@ -235,8 +232,6 @@ final class Help {
   private static final String PREPARE =
       """
       Usage: fleetwarm prepare [-cp PATH]
-             fleetwarm prepare --aot FOLDER [--while COMMAND] -- JAVA_ARGUMENT...
-             fleetwarm prepare --aot FOLDER --fetch [--cache HOST:PORT,...] -- JAVA_ARGUMENT...
 
       Makes the class-data archive for this JDK and this installation, or mends it, and prints its
       path. Instances start faster with it. Run it when you install, or in the build of an image;
@@ -245,17 +240,10 @@ final class Help {
       Options:
         -cp PATH               Also read and fingerprint this build, and print where it is kept.
                                An instance with the same -cp then reads only the classes it uses.
-        --aot FOLDER           Instead, run a service once on JDK 25, and keep a JDK AOT cache of
-                               its classes for 'fleetwarm java --aot'. Extract a Spring Boot jar
-                               first. The service must exit by itself, or else:
-        --while COMMAND        Stop the service when this shell command ends. Let it send requests.
-        --fetch                Run nothing, and get the AOT cache that a seeder has published for
-                               these arguments. It ends with 0 also if there is none.
 
       Examples:
         JAVA_HOME=/usr/lib/jvm/temurin-25-jdk /opt/fleetwarm/fleetwarm prepare
         fleetwarm prepare -cp '/app/pay.jar:/app/lib/*'
-        fleetwarm prepare --aot /app/aot -- -Dspring.context.exit=onRefresh -jar /app/shop.jar
       """;
 
   private Help() {}

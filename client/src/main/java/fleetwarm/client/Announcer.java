@@ -1,6 +1,5 @@
 package fleetwarm.client;
 
-import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Run.State;
@@ -40,8 +39,6 @@ final class Announcer {
   private Traits traits = Traits.NONE;
   private boolean traitsStored;
   private long savedCodeAtS;
-  private boolean isAttached;
-  private final List<Note> owedAttachments = new ArrayList<>();
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
   private boolean watchesEpoch;
@@ -95,16 +92,6 @@ final class Announcer {
     sawCode();
   }
 
-  synchronized void attachTo(Hash build) {
-    owedAttachments.add(
-        new Note(Note.Kind.ATTACHED, build.toString(), System.currentTimeMillis() / 1_000));
-    dueNs = System.nanoTime();
-  }
-
-  synchronized boolean isAttached() {
-    return isAttached;
-  }
-
   synchronized void sawCode() {
     if (nameAwaitsCode) {
       nameAwaitsCode = false;
@@ -119,14 +106,6 @@ final class Announcer {
       nameStored |= note.text().equals(run.name()) && note.number() >= namedAtS;
     } else if (note.kind() == Note.Kind.TRAITS) {
       traitsStored |= note.text().equals(traits.text()); // Programs of one jar share a build.
-    } else if (note.kind() == Note.Kind.ATTACHED) {
-      for (int i = owedAttachments.size() - 1; i >= 0; i--) {
-        if (owedAttachments.get(i).text().equals(note.text())
-            && owedAttachments.get(i).number() <= note.number()) {
-          owedAttachments.remove(i);
-          isAttached = true;
-        }
-      }
     } else if (seen != null && seen.isTwinOf(run)) {
       if (seen.state() == State.VOUCHED) {
         vouchedTurn = Math.max(vouchedTurn, seen.turn());
@@ -192,11 +171,7 @@ final class Announcer {
   }
 
   synchronized boolean hasNews() {
-    return lacksTurn
-        || owesName()
-        || owedRun() != null
-        || owesTraits()
-        || !owedAttachments.isEmpty();
+    return lacksTurn || owesName() || owedRun() != null || owesTraits();
   }
 
   /** The epoch is asked for early even with nothing to say: a later one may not be the pack's. */
@@ -220,7 +195,6 @@ final class Announcer {
     if (owesTraits()) {
       notes.add(new Note(Note.Kind.TRAITS, traits.text(), savedCodeAtS));
     }
-    notes.addAll(owedAttachments);
     return notes;
   }
 

@@ -303,20 +303,6 @@ public final class CacheClient implements AutoCloseable {
     desk.outbox.wake();
   }
 
-  /**
-   * Says that this client's build only serves another, as an AOT cache does. It then stays while
-   * any build stays that it is attached to, and is retired with the last. {@link #save} waits for
-   * this too. The client must have been started with a {@link Config}.
-   */
-  public void attachTo(Hash build) {
-    Session open = session;
-    if (open == null) {
-      throw new IllegalStateException("the client does not know its own build yet");
-    }
-    desk.announcer.attachTo(open.config.key().scope().place(build));
-    desk.outbox.wake();
-  }
-
   /** Whether an operator has run {@code vouch} for this seeder. */
   public boolean isVouchedFor() {
     return desk.announcer.isVouchedFor();
@@ -509,9 +495,7 @@ public final class CacheClient implements AutoCloseable {
     } else if (desk.announcer.hasNews()) {
       return "the build's name, traits or notes for await are not saved";
     }
-    return now.bootNs() == 0 && now.saved() == 0 && !desk.announcer.isAttached()
-        ? "the cache has not answered"
-        : "";
+    return now.bootNs() == 0 && now.saved() == 0 ? "the cache has not answered" : "";
   }
 
   private synchronized Session open(Config config) {

@@ -43,8 +43,8 @@ public record Note(Kind kind, String text, long number) {
     /** The build's code is revoked while the number is odd. */
     REVOKED,
     /**
-     * The build only serves another, as its AOT cache does. The text is that one's fingerprint, and
-     * the number the second of the epoch.
+     * Only earlier releases write it: the build holds the AOT cache of another. The text is that
+     * one's fingerprint, and the number the second of the epoch.
      */
     ATTACHED,
     /**

@@ -52,9 +52,7 @@ final class AddedOptions {
     while (end < options.size()
         && !options.get(end - 1).startsWith(LAST)
         && !options.get(end - 1).contains(BARE)) {
-      if (options.get(end++).startsWith("-XX:SharedArchiveFile=")) {
-        clearPropertiesOfModules();
-      }
+      end++;
     }
     try {
       if (System.clearProperty(SCRIPT) != null) {
@@ -83,20 +81,6 @@ final class AddedOptions {
       name.write(path.substring(path.lastIndexOf('/') + 1).getBytes(UTF_8));
     } catch (IOException refused) {
       // The service still runs, under java's name.
-    }
-  }
-
-  /** The JDK does that as it builds the boot layer, but not if that comes from an AOT cache. */
-  private static void clearPropertiesOfModules() {
-    for (String kind :
-        new String[] {
-          "addmods.", "addexports.", "addopens.", "addreads.", "enable.native.access."
-        }) {
-      int next = 0;
-      while (System.clearProperty("jdk.module.".concat(kind).concat(Integer.toString(next)))
-          != null) {
-        next++;
-      }
     }
   }
 

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.wire.Wire;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import jdk.internal.loader.BuiltinClassLoader;
 import jdk.internal.loader.URLClassPath;
-import jdk.internal.misc.VM;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,40 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class ClassPath {
   private static final String AGENT = "/agent.jar";
   private static final String BOOT_AGENT = "/boot" + AGENT;
-  private static final String AOT_OPTION = "-XX:SharedArchiveFile=";
-  private static final char LOST_LETTER = 0xFFFD;
 
   private ClassPath() {}
 
-  /**
-   * Undoes both, and guards an AOT cache. Call it before main, once the agent's own classes are
-   * loaded. Returns the files of that cache, if one is in use.
-   */
-  static @Nullable CachedJars rewind(@Nullable Instrumentation instrumentation) {
+  /** Undoes both. Call it before main, once the agent's own classes are loaded. */
+  static void rewind(@Nullable Instrumentation instrumentation) {
     Wire.openInternals(instrumentation);
-    if (!(ClassLoader.getSystemClassLoader() instanceof BuiltinClassLoader loader)) {
-      return null;
+    if (instrumentation != null
+        && ClassLoader.getSystemClassLoader() instanceof BuiltinClassLoader loader) {
+      takeAgentOff(loader, (URLClassPath) read(loader, BuiltinClassLoader.class, "ucp"));
     }
-    CachedJars cached = null;
-    URLClassPath path = (URLClassPath) read(loader, BuiltinClassLoader.class, "ucp");
-    if (instrumentation != null) {
-      takeAgentOff(loader, path);
-    }
-    for (String option : VM.getRuntimeArguments()) {
-      if (option.startsWith(AOT_OPTION) && option.endsWith("/fleetwarm.aot")) {
-        File folder = cacheNamed(option.substring(AOT_OPTION.length())).getParentFile();
-        cached = AotGuard.start(new File(folder, "fleetwarm.key"), loader, path);
-      }
-    }
-    return cached;
-  }
-
-  /** The JDK's copy of an option lacks the letters that the locale does. */
-  private static File cacheNamed(String copy) {
-    return new File(
-        copy.indexOf(LOST_LETTER) < 0
-            ? copy
-            : Raw.text(Raw.word(VmFlags.addressOf("SharedArchiveFile"))));
   }
 
   private static void takeAgentOff(BuiltinClassLoader loader, URLClassPath path) {

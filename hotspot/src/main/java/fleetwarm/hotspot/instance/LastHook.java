@@ -55,12 +55,9 @@ final class LastHook extends Thread {
   @Override
   public void run() {
     try {
-      if (currentThread() != this) {
-        instance.leaveAotCache();
-        if (gate.isAlive() && exit.knowsStatus()) {
-          waitAlone();
-          return;
-        }
+      if (currentThread() != this && gate.isAlive() && exit.knowsStatus()) {
+        waitAlone();
+        return;
       }
     } catch (Throwable unable) {
       // As with a full heap, or an unknown JVM.

@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.hotspot.aot.KnownAgent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

@@ -58,11 +58,6 @@ public class CommonHooks {
           + " _ZN18InterpreterRuntime21build_method_countersE"
           + " _ZN8ciMethod22ensure_method_countersE";
 
-  // For the package instance.
-  public static final String CACHED_CLASS =
-      "_ZN22SystemDictionaryShared25find_or_load_shared_classEP6Symbol6HandleP10JavaThread"
-          + " JVM_FindLoadedClass";
-
   // For the package record.
   public static final String CLASS_BASE_WIDE =
       "_ZN9Assembler5mov64E8Registerl"

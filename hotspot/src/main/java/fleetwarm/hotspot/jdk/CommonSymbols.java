@@ -155,8 +155,6 @@ public class CommonSymbols {
   public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
       "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
   public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
-  public static final String JAVA_THREAD_SECURITY_GET_CALLER_CLASS =
-      "_ZN10JavaThread25security_get_caller_classEi";
   public static final String JAVA_THREAD_SUSPEND = "_ZN10JavaThread12java_suspendE*";
   public static final String JAVA_THREAD_THREAD_OBJ = "_ZNK10JavaThread9threadObjEv";
   public static final String JAVA_THREAD_VTABLE = "_ZTV10JavaThread";
@@ -187,8 +185,6 @@ public class CommonSymbols {
       "_ZN11JvmtiExport19_can_walk_any_spaceE";
   public static final String JVMTI_EXPORT_REDEFINITION_COUNT =
       "_ZN11JvmtiExport19_redefinition_countE";
-  public static final String JVMTI_EXPORT_SHOULD_POST_CLASS_FILE_LOAD_HOOK =
-      "_ZN11JvmtiExport33_should_post_class_file_load_hookE";
   public static final String JVMTI_INTERFACE = "jvmti_Interface";
   public static final String JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES =
       "_ZN21JvmtiGetLoadedClasses16getLoadedClassesEP8JvmtiEnvPiPPP7_jclass";

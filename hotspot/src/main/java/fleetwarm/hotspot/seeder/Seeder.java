@@ -71,7 +71,6 @@ public final class Seeder implements Role, Observer<World> {
   private final Reader reader;
   private final Thread thread;
   private final Witness witness;
-  private final AotTraining aot;
   private final ChildJvms children;
   private final Ending ending = new Ending();
   private final Survey survey = new Survey();
@@ -97,7 +96,6 @@ public final class Seeder implements Role, Observer<World> {
     thread.setDaemon(true);
     thread.start();
     witness = new Witness(setup.evidence, setup.java, sharing, standing);
-    aot = new AotTraining(setup.build, setup.config, setup.log);
     children = new ChildJvms(/* countsOtherGroups= */ setup.evidence.isBatch());
   }
 
@@ -130,7 +128,6 @@ public final class Seeder implements Role, Observer<World> {
   @Override
   public void hasHadTraffic() {
     children.ignoreOtherGroups();
-    aot.begin();
   }
 
   @Override
@@ -147,7 +144,6 @@ public final class Seeder implements Role, Observer<World> {
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
-      aot.reap();
       checkHealth(nowNs);
       if (standing.isOpen() && !setup.evidence.source().isEmpty()) {
         children.watch(nowNs);
@@ -214,7 +210,7 @@ public final class Seeder implements Role, Observer<World> {
       askedToDrain = true;
       children.ignoreOtherGroups();
       reader.drains = true;
-    } else if (aot.isDone() && isDrained && isSaved && !setup.estate.isBusy()) {
+    } else if (isDrained && isSaved && !setup.estate.isBusy()) {
       reportFinal(evidence, children.runningCpuNs());
     } else if (sharing.hasLostPublishes()) {
       standing.reach(State.FAILED, "not all of its code could be saved");
@@ -303,9 +299,6 @@ public final class Seeder implements Role, Observer<World> {
       Thread.sleep(SIGNAL_CHECK_MS);
     }
     if (!evidence.isEmpty()) {
-      while (!ending.isSignalled() && msSince(savingNs) < LAST_COMPILES_MS && !aot.isDone()) {
-        Thread.sleep(SIGNAL_CHECK_MS);
-      }
       while (succeeds && ending.areHooksRunning()) {
         Thread.sleep(SIGNAL_CHECK_MS);
       }
@@ -418,7 +411,6 @@ public final class Seeder implements Role, Observer<World> {
   @Override
   public void close() {
     witness.close();
-    aot.close();
     setup.estate.close();
     reader.finish(0);
   }

@@ -364,7 +364,6 @@ public final class Description {
         "_ZN19DeoptimizationScope4markEP14CompiledMethodb";
     public static final String EXCEPTIONS_THROW_MSG =
         "_ZN10Exceptions10_throw_msgEP10JavaThreadPKciP6SymbolS3_";
-    public static final String JFR_FILTER = NONE;
     public static final String LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR =
         "_ZN12LinkResolver27throw_abstract_method_errorERK12methodHandleS2_P5KlassP10JavaThread";
     public static final String METHOD_SET_CODE =
@@ -412,10 +411,6 @@ public final class Description {
     public static final String SLOW_UNZEROED = NONE;
     public static final String SLOW_INSTANCE = NONE;
     public static final String DISPLACEMENT = NONE;
-    public static final String CACHED_JDK_CLASS = NONE;
-    public static final String CACHED_LAMBDA =
-        "_ZN22SystemDictionaryShared29get_shared_lambda_proxy_classEP13InstanceKlassP6SymbolS3_S3_P6MethodS3_"
-            + " JVM_LookupLambdaProxyClassFromArchive";
     public static final String CLASS_BASE_UNSIGNED = NONE;
     public static final String CLASS_BASE_SIGNED = NONE;
     public static final String PROTOTYPE_HEADER = NONE;

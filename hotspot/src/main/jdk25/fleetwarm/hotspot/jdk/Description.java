@@ -393,7 +393,6 @@ public final class Description {
         "_ZN19DeoptimizationScope4markEP7nmethodb";
 
     public static final String EXCEPTIONS_THROW_MSG = NONE;
-    public static final String JFR_FILTER = "_ZN16JfrFilterManager8_currentE";
     public static final String LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR = NONE;
     public static final String METHOD_SET_CODE = "_ZN6Method8set_codeERK12methodHandleP7nmethod";
     public static final String NMETHOD_MAKE_NOT_USED = NONE;
@@ -448,12 +447,6 @@ public final class Description {
             + " _ZN11OptoRuntime14new_instance_CE";
     public static final String DISPLACEMENT =
         Unexported.NMETHOD_MAKE_NOT_ENTRANT + " _ZN5ciEnv15register_method";
-    public static final String CACHED_JDK_CLASS =
-        "_ZN22SystemDictionaryShared18find_builtin_classEP6Symbol"
-            + " _ZN16SystemDictionary24load_instance_class_implEP6Symbol6HandleP10JavaThread";
-    public static final String CACHED_LAMBDA =
-        "_ZN26LambdaProxyClassDictionary30load_shared_lambda_proxy_classEP13InstanceKlassP6SymbolS3_S3_P6MethodS3_P10JavaThread"
-            + " JVM_LookupLambdaProxyClassFromArchive";
     public static final String CLASS_BASE_UNSIGNED =
         "_ZN9Assembler4movlE8Registeri"
             + " _ZN14MacroAssembler21decode_klass_not_null"

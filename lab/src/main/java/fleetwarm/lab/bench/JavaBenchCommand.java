@@ -170,7 +170,7 @@ final class JavaBenchCommand implements Callable<Integer> {
         case WARM -> warm(Entrant.WARM, subject);
         case SEEDER -> new Entrant("seeder", Entrant.Kind.SEEDER, subject::seeder);
         case AOT -> cold(Entrant.AOT, trained(subject));
-        case WARM_AOT -> warm(Entrant.WARM_AOT, prepared(subject));
+        case WARM_AOT -> warm(Entrant.WARM_AOT, trained(subject));
       };
     }
 
@@ -192,13 +192,6 @@ final class JavaBenchCommand implements Callable<Integer> {
       var entrant = new Entrant(name, Entrant.Kind.WARM, lane -> warm.warm(lane, cache.await()));
       floors.put(entrant, place(name.equals(Entrant.WARM) ? "floor" : "aot-floor", subject));
       return entrant;
-    }
-
-    private StockSubject prepared(StockSubject subject) throws IOException, InterruptedException {
-      Jvm trainer = subject.jvm().on(spare.pinToAll());
-      StockSubject extracted = subject.extracted();
-      return extracted.withFleetwarmOptions(
-          AotCache.prepare(trainer, extracted.training(), notebook));
     }
 
     private StockSubject trained(StockSubject subject) throws IOException, InterruptedException {

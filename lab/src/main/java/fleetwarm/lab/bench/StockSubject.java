@@ -43,15 +43,6 @@ record StockSubject(
     return new StockSubject(jvm.withOptions(more), training, timed, fleetwarmOptions, timetable);
   }
 
-  StockSubject withFleetwarmOptions(List<String> more) {
-    return new StockSubject(
-        jvm,
-        training,
-        timed,
-        Stream.concat(fleetwarmOptions.stream(), more.stream()).toList(),
-        timetable);
-  }
-
   StockSubject extracted() throws IOException, InterruptedException {
     return new StockSubject(
         jvm,

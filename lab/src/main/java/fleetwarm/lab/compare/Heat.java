@@ -61,6 +61,7 @@ final class Heat {
   private final Checked training;
   private final Checked timed;
   private final Tally tally;
+  private final List<String> aotOptions = new ArrayList<>();
   private final List<Background<Lane.Settled>> twins = new CopyOnWriteArrayList<>();
   private final BlockingQueue<Background<Lane.Settled>> freeTwins = new LinkedBlockingQueue<>();
 
@@ -87,9 +88,10 @@ final class Heat {
     }
     Checked seen = variant.hasAot() ? AotCache.extracted(jvm, training) : training;
     Checked work = variant.hasAot() ? AotCache.extracted(jvm, timed) : timed;
+    Jvm own = variant.hasAot() ? trained(seen) : jvm;
     Path store = tally.logbook().store(name, variant.name(), seeder);
     if (tally.lacks(variant.name(), seeder, Step.SEED)) {
-      tally.add(variant.name(), seeder, Step.SEED, seed(variant, seen, store));
+      tally.add(variant.name(), seeder, Step.SEED, seed(variant, own, seen, store));
     }
     if (!Files.exists(store) || !(starts > 0 || floor || latency)) {
       return;
@@ -97,15 +99,11 @@ final class Heat {
     Nodes node =
         onCores(STARTING, 1, core -> Nodes.resume(jvm.scratch(), store, variant.launcher()));
     try {
-      List<String> aot =
-          variant.aot() == Variant.Aot.SEEDED
-              ? fetch(variant, work, node)
-              : aotOfSeeder(variant, seen);
       var entrant =
           new Entrant(
               name + " " + variant.name(),
               Entrant.Kind.WARM,
-              cores -> variant.start(jvm.on(cores.pinToAll()), work, node.cache(), aot));
+              cores -> variant.start(own.on(cores.pinToAll()), work, node.cache(), List.of()));
       onCores(STARTING, 1, core -> prime(entrant.launch().on(core)));
       time(entrant, STARTING, starts, variant.name(), seeder);
       if (floor) {
@@ -116,7 +114,7 @@ final class Heat {
         timeRequests(
             variant.name(),
             seeder,
-            cores -> variant.start(jvm.on(cores.pinToAll()), paced, node.cache(), aot));
+            cores -> variant.start(own.on(cores.pinToAll()), paced, node.cache(), List.of()));
       }
     } finally {
       node.killAll();
@@ -132,10 +130,7 @@ final class Heat {
     startTwins();
     Checked seen = AotCache.extracted(jvm, training);
     Checked work = AotCache.extracted(jvm, timed);
-    CorePool.Task<List<String>> train =
-        cores ->
-            AotCache.train(jvm.on(cores.pinToAll()), seen, venue.notebook(), effort.patience());
-    Jvm trained = jvm.withOptions(onCores(PREPARING, effort.coresPerSeeder, train));
+    Jvm trained = trained(seen);
     var entrant =
         new Entrant(
             name + " " + Tally.PLAIN_WITH_AOT,
@@ -176,9 +171,8 @@ final class Heat {
   }
 
   /** Returns the seconds that it took. */
-  private double seed(Variant variant, Checked seen, Path store)
+  private double seed(Variant variant, Jvm own, Checked seen, Path store)
       throws IOException, InterruptedException {
-    List<String> aot = aotOfSeeder(variant, seen);
     Duration limit = Duration.ofSeconds((long) effort.mostSeconds);
     CorePool.Task<Outcome> seeding =
         cores -> {
@@ -186,7 +180,7 @@ final class Heat {
           Nodes node = Nodes.resume(jvm.scratch(), draft, variant.launcher());
           try {
             Outcome outcome =
-                variant.seed(jvm.on(cores.pinToAll()), seen, node.cache(), aot, limit);
+                variant.seed(own.on(cores.pinToAll()), seen, node.cache(), List.of(), limit);
             node.endInto(draft);
             Folders.delete(store);
             Files.move(draft, store);
@@ -200,23 +194,6 @@ final class Heat {
     System.err.printf(
         "%s %s seeded in %.0f s: %s%n", name, variant.name(), seconds, seeder.statistics());
     return seconds;
-  }
-
-  private List<String> aotOfSeeder(Variant variant, Checked seen)
-      throws IOException, InterruptedException {
-    return switch (variant.aot()) {
-      case NONE -> List.of();
-      case PREPARED -> prepare(variant, seen);
-      case SEEDED -> List.of("--aot=" + Files.createTempDirectory(jvm.scratch().folder(), ""));
-    };
-  }
-
-  private List<String> fetch(Variant variant, Checked work, Nodes node)
-      throws IOException, InterruptedException {
-    Jvm own = jvm.withLauncher(variant.launcher()).withOptions(variant.warm().java());
-    CorePool.Task<List<String>> fetching =
-        cores -> AotCache.fetch(own.on(cores.pinToAll()), work.job(), node.cache());
-    return onCores(PAIRING, shape.cores, fetching);
   }
 
   /** A node that has just started is slow with its first pack, so an untimed start gets that. */
@@ -268,13 +245,17 @@ final class Heat {
     tally.add(variant, seeder, Step.LATENCY, p99);
   }
 
-  private synchronized List<String> prepare(Variant variant, Checked seen)
-      throws IOException, InterruptedException {
-    Jvm own = jvm.withLauncher(variant.launcher());
-    return onCores(
-        PAIRING,
-        effort.coresPerSeeder,
-        cores -> AotCache.prepare(own.on(cores.pinToAll()), seen, venue.notebook()));
+  /** The JVM with the JDK's AOT cache of that work. One caller trains it, and the others wait. */
+  private Jvm trained(Checked seen) throws IOException, InterruptedException {
+    CorePool.Task<List<String>> train =
+        cores ->
+            AotCache.train(jvm.on(cores.pinToAll()), seen, venue.notebook(), effort.patience());
+    synchronized (aotOptions) {
+      if (aotOptions.isEmpty()) {
+        aotOptions.addAll(onCores(PREPARING, effort.coresPerSeeder, train));
+      }
+      return jvm.withOptions(List.copyOf(aotOptions));
+    }
   }
 
   private Lane.Settled warmUpTwin() throws IOException, InterruptedException {

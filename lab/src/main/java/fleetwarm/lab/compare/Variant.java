@@ -17,20 +17,11 @@ import java.util.List;
 /**
  * One version of fleetwarm with its options, for a seeder and for the starts that take its code.
  */
-record Variant(String name, String launcher, Aot aot, Settings seeder, Settings warm) {
+record Variant(String name, String launcher, boolean hasAot, Settings seeder, Settings warm) {
   static final String HELP =
       "A name and then any of these words: a built checkout or an installation (default: this one),"
-          + " -JVM_OPTION, --FLEETWARM_OPTION=VALUE, VARIABLE=value, aot, prepared-aot. With seeder: or warm:"
+          + " -JVM_OPTION, --FLEETWARM_OPTION=VALUE, VARIABLE=value, aot. With seeder: or warm:"
           + " before it, an option or a variable is for those alone. May be repeated.";
-
-  /** Where the starts get an AOT cache. */
-  enum Aot {
-    NONE,
-    /** Each seeder trains one, and it is fetched before that seeder's starts. */
-    SEEDED,
-    /** From a run of its own, and the seeders use it too. */
-    PREPARED
-  }
 
   /** What one kind of process gets beyond the usual. */
   record Settings(List<String> environment, List<String> fleetwarm, List<String> java) {
@@ -59,7 +50,7 @@ record Variant(String name, String launcher, Aot aot, Settings seeder, Settings 
   static Variant parse(String text) throws IOException {
     List<String> words = List.of(text.strip().split("\\s+"));
     String launcher = Launcher.script();
-    Aot aot = Aot.NONE;
+    boolean hasAot = false;
     var seeder = new Settings();
     var warm = new Settings();
     for (String word : words.subList(1, words.size())) {
@@ -70,17 +61,13 @@ record Variant(String name, String launcher, Aot aot, Settings seeder, Settings 
       } else if (word.startsWith("-") || word.contains("=")) {
         seeder.add(word);
         warm.add(word);
-      } else if (word.equals("aot") || word.equals("prepared-aot")) {
-        aot = word.equals("aot") ? Aot.SEEDED : Aot.PREPARED;
+      } else if (word.equals("aot")) {
+        hasAot = true;
       } else {
         launcher = Launcher.scriptOf(Path.of(word));
       }
     }
-    return new Variant(words.get(0), launcher, aot, seeder, warm);
-  }
-
-  boolean hasAot() {
-    return aot != Aot.NONE;
+    return new Variant(words.get(0), launcher, hasAot, seeder, warm);
   }
 
   Outcome seed(Jvm jvm, Checked work, Cache cache, List<String> more, Duration limit)
@@ -104,7 +91,7 @@ record Variant(String name, String launcher, Aot aot, Settings seeder, Settings 
 
   /** A start that may be chosen to seed. */
   Instance volunteer(Jvm jvm, Work work, Cache cache, List<String> more) throws IOException {
-    return new Variant(name, launcher, aot, seeder, seeder)
+    return new Variant(name, launcher, hasAot, seeder, seeder)
         .start(jvm, work, cache, joined(more, List.of("--auto-seed")));
   }
 

@@ -16,7 +16,6 @@ final class Culling {
   private final CacheAdmin admin;
   private final boolean isDryRun;
   private final PrintWriter out;
-  private final List<Build> retired = new ArrayList<>();
 
   Culling(CacheAdmin admin, boolean isDryRun, PrintWriter out) {
     this.admin = admin;
@@ -26,13 +25,13 @@ final class Culling {
 
   /**
    * Those of all builds that pass the test and may go. It asks in turn about each that is not
-   * pinned, revoked or an {@linkplain Attachments attachment}.
+   * pinned, revoked or one of the {@link OldAotCaches}.
    */
   static List<Build> choose(List<Build> builds, Predicate<Build> goes) {
     List<Build> chosen = new ArrayList<>();
     List<Build> left = new ArrayList<>();
     for (Build build : builds) {
-      boolean mayGo = !isHeld(build) && !Attachments.isAttachment(build);
+      boolean mayGo = !isHeld(build) && !OldAotCaches.include(build);
       (mayGo && goes.test(build) && build.bytes() > 0 ? chosen : left).add(build);
     }
     chosen.removeIf(build -> build.entries() == 0 && overrules(build, left));
@@ -79,7 +78,6 @@ final class Culling {
         long epoch = admin.retire(chosen.fingerprint(), now -> objection(chosen, now, cutoffMs));
         out.println("retired " + title + "; its epoch is now " + epoch);
       }
-      retired.add(chosen);
     } catch (RetireException e) {
       if (e.fate() != RetireException.Fate.SPARED) {
         throw new IOException(title + ": " + e.getMessage(), e);
@@ -97,18 +95,11 @@ final class Culling {
     }
   }
 
-  /** Call it last, so that a build which was spared keeps its attachments. */
-  List<Build> attachmentsLeftOver(List<Build> builds) {
-    return Attachments.goingWith(retired, builds);
-  }
-
   private static String objection(Build chosen, Build now, long cutoffMs) {
     if (now.epoch() != chosen.epoch()) {
       return "has been retired meanwhile";
     } else if (!chosen.notes().names().containsAll(now.notes().names())) {
       return "has got another name meanwhile";
-    } else if (!chosen.notes().attachedTo().containsAll(now.notes().attachedTo())) {
-      return "has been attached to another build meanwhile";
     }
     return now.lastSeenInUseEpochMs() > cutoffMs ? "has been used meanwhile" : "";
   }

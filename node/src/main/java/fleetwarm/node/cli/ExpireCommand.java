@@ -5,7 +5,6 @@ import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
-import fleetwarm.protocol.Roll;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -81,7 +80,7 @@ final class ExpireCommand implements Callable<Integer> {
                   .println("Warning: the policy names '" + service + "', which has no build."));
       Lineages.warnOfUnknown(builds, "", command.getErr());
       Expiry.warnOfUndated(builds, command.getErr());
-      retire(admin, chosen, survey, command.getOut());
+      retire(admin, chosen, command.getOut());
       if (policy.failsWithout(unknown)) {
         throw new IOException(
             (policy.hasLineForOthers() ? "the line for *" : "a line")
@@ -103,28 +102,12 @@ final class ExpireCommand implements Callable<Integer> {
     return Fleet.of(censuses).stream().map(Fleet::fingerprint).collect(Collectors.toSet());
   }
 
-  private void retire(CacheAdmin admin, List<Build> chosen, Survey survey, PrintWriter out)
+  private void retire(CacheAdmin admin, List<Build> chosen, PrintWriter out)
       throws IOException, InterruptedException {
-    Culling culling = new Culling(admin, dryRun, out);
-    culling.retireUnused(chosen);
-    for (Build attachment : culling.attachmentsLeftOver(survey.builds())) {
-      if (!isFollowed(attachment, admin, survey)) {
-        culling.retireUnused(List.of(attachment));
-      }
-    }
+    new Culling(admin, dryRun, out).retireUnused(chosen);
     if (chosen.isEmpty()) {
       out.println("no build has expired");
     }
-  }
-
-  /** An instance of another build may run from it, and a census counts that only for its own. */
-  private static boolean isFollowed(Build attachment, CacheAdmin admin, Survey survey)
-      throws InterruptedException {
-    List<Roll> rolls = admin.rolls(survey.answering(), attachment.fingerprint(), isKept -> {});
-    return rolls.size() < survey.answering().size()
-        || rolls.stream()
-            .flatMap(roll -> roll.instances().stream())
-            .anyMatch(each -> each.contact() != Roll.Contact.GONE);
   }
 
   private static void checkRoom(Survey after) throws IOException {

@@ -33,7 +33,7 @@ record Expiry(Policy policy, Set<Hash> running, long nowMs) {
                       && nowMs - Math.max(build.lastUsedEpochMs(), gapMs)
                           >= rule.unusedFor().toMillis();
                 }));
-    Attachments.orphans(builds, gapMs, nowMs).stream()
+    OldAotCaches.unused(builds, gapMs, nowMs).stream()
         .filter(each -> each.notes().attachedTo().stream().noneMatch(running::contains))
         .filter(each -> each.service().isEmpty() || !policy.ruleFor(each).equals(Policy.Rule.NEVER))
         .forEach(chosen::add);

@@ -51,7 +51,7 @@ final class Lineages {
     long unknown =
         builds.stream()
             .filter(build -> build.entries() > 0 && servicesOf(build).isEmpty())
-            .filter(build -> !Attachments.isAttachment(build))
+            .filter(build -> !OldAotCaches.include(build))
             .count();
     if (unknown > 0) {
       err.printf(

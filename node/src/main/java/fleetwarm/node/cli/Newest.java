@@ -73,7 +73,7 @@ final class Newest {
 
   private static List<Build> withCode(List<Build> builds) {
     return builds.stream()
-        .filter(build -> build.entries() > 0 && !Attachments.isAttachment(build))
+        .filter(build -> build.entries() > 0 && !OldAotCaches.include(build))
         .toList();
   }
 

@@ -93,7 +93,6 @@ final class RetireCommand implements Callable<Integer> {
             places() > 0 ? Math.min(cutoffMs, build.lastSeenInUseEpochMs()) : cutoffMs;
         culling.retire(build, spareAfterMs, wanted == null);
       }
-      culling.retireUnused(culling.attachmentsLeftOver(survey.builds()));
       if (builds.isEmpty()) {
         out.println("no build is to be retired");
       }
@@ -140,7 +139,7 @@ final class RetireCommand implements Callable<Integer> {
             Culling.choose(
                 builds, build -> !lineages.keeps(build, places()) && isUnused.test(build))
                 .stream(),
-            Attachments.orphans(builds, gapMs, System.currentTimeMillis()).stream()
+            OldAotCaches.unused(builds, gapMs, System.currentTimeMillis()).stream()
                 .filter(isUnused))
         .toList();
   }

@@ -4,7 +4,6 @@ import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.RetireException;
 import fleetwarm.protocol.Epochs;
-import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
@@ -136,7 +135,6 @@ final class RevokeCommand implements Callable<Integer> {
       admin.revoke(build);
       out.println("revoked " + Survey.title(build));
     }
-    tellOfAttachments(survey, builds, out);
     out.flush();
 
     long savedNs = System.nanoTime();
@@ -158,32 +156,9 @@ final class RevokeCommand implements Callable<Integer> {
     out.flush();
     List<String> doubts = new ArrayList<>(muster.doubts());
     doubts.addAll(doubtsOfRetiredTwins(admin, survey, builds.get(0), startNs));
-    long old = oldUsersOfAttachments(admin, survey.answering(), builds);
-    if (old > 0) {
-      doubts.add(
-          old
-              + " instances of an earlier release may run from this AOT cache without saying so; upgrade them");
-    }
     if (!doubts.isEmpty()) {
       throw new IOException("the revocation is saved, but " + String.join("; and ", doubts));
     }
-  }
-
-  /** Those of 5a990681 follow only their own build. */
-  private static long oldUsersOfAttachments(
-      CacheAdmin admin, List<Address> nodes, List<Build> builds) throws InterruptedException {
-    List<Roll> rolls = new ArrayList<>();
-    for (Build build : builds) {
-      for (Hash user : build.notes().attachedTo()) {
-        rolls.addAll(admin.rolls(nodes, user, toldByTheMuster -> {}));
-      }
-    }
-    return rolls.stream()
-        .flatMap(roll -> roll.instances().stream())
-        .filter(each -> each.host().isEmpty() && each.contact() == Roll.Contact.CONNECTED)
-        .map(Roll.Instance::id)
-        .distinct()
-        .count();
   }
 
   /** A retire drops a build's names, but takes no code out of its instances. */
@@ -195,8 +170,7 @@ final class RevokeCommand implements Callable<Integer> {
     String owner = Scope.ownerOf(named.fingerprint());
     List<Build> nameless =
         survey.builds().stream()
-            .filter(
-                build -> Epochs.followsARetire(build.epoch()) && !Attachments.isAttachment(build))
+            .filter(build -> Epochs.followsARetire(build.epoch()) && !OldAotCaches.include(build))
             .filter(build -> build.notes().names().isEmpty() && !build.notes().revoked())
             .filter(build -> Scope.ownerOf(build.fingerprint()).equals(owner))
             .toList();
@@ -220,22 +194,6 @@ final class RevokeCommand implements Callable<Integer> {
       }
     }
     return doubts;
-  }
-
-  /** One may serve other builds too, so it is revoked only by its own fingerprint. */
-  private static void tellOfAttachments(Survey survey, List<Build> revoked, PrintWriter out) {
-    if (revoked.stream().anyMatch(build -> !build.notes().attachedTo().isEmpty())) {
-      out.println(
-          "no node knows which folders have this AOT cache: a start that no node answers within 100 ms still uses it");
-    }
-    for (Build other : survey.builds()) {
-      if (!other.notes().revoked()
-          && revoked.stream()
-              .map(Build::fingerprint)
-              .anyMatch(other.notes().attachedTo()::contains)) {
-        out.println("its AOT cache stays in use, unless you also revoke " + other.fingerprint());
-      }
-    }
   }
 
   /** Before any is purged, since what is left of a name would still be served. */

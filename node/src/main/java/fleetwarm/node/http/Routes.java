@@ -1,13 +1,11 @@
 package fleetwarm.node.http;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
-import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 
-import fleetwarm.client.PurgeCount;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.PeerMessage;
@@ -62,7 +60,6 @@ final class Routes {
           metrics.plainStarts.count(head.uri());
           responder.text(OK, "counted\n");
         }
-        case "GET " + AotQuestion.PATH -> tellOfAotCache(AotQuestion.in(head.uri()), responder);
         case "GET /live" -> responder.text(OK, "live\n");
         case "GET " + Roster.PATH ->
             responder.text(OK, String.join("\n", sender.get().roster().names()) + "\n");
@@ -92,17 +89,6 @@ final class Routes {
         status -> metrics.text(status, service.gauges()),
         responder::isAbandoned,
         text -> responder.text(OK, text),
-        refusal -> tellRefusal(refusal, responder));
-  }
-
-  private void tellOfAotCache(AotQuestion asked, Responder responder) {
-    long cluster = sender.get().cluster();
-    service.findWithdrawal(
-        asked.build(),
-        purges -> new PurgeCount(cluster, purges).exceeds(asked.before()),
-        responder::isAbandoned,
-        isWithdrawn ->
-            responder.text(isWithdrawn ? GONE : OK, isWithdrawn ? "withdrawn\n" : "usable\n"),
         refusal -> tellRefusal(refusal, responder));
   }
 

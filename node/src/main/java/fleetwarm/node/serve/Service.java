@@ -32,7 +32,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** The entry point for every request of a client. Any thread may call it. */
@@ -401,27 +400,6 @@ public final class Service {
       Consumer<Refused> onRefusal) {
     relayed.run(
         isAbandoned, () -> Optional.ofNullable(shop.room().spool.find(nonce)), then, onRefusal);
-  }
-
-  /** Tells a caller without a key whether a build is revoked, or has a purge that is news. */
-  public void findWithdrawal(
-      Hash build,
-      LongPredicate isNews,
-      BooleanSupplier isAbandoned,
-      Consumer<Boolean> then,
-      Consumer<Refused> onRefusal) {
-    Standing now = standing.get();
-    if (!now.serves()) {
-      onRefusal.accept(now.refusal());
-      return;
-    }
-    relayed.run(
-        isAbandoned,
-        () ->
-            revocations.has(build)
-                || isNews.test(Epochs.purgesBefore(shop.shelf().build(build).id().epoch())),
-        then,
-        onRefusal);
   }
 
   /** Whoever reads a {@link Stretch} waits for the disk. */

@@ -97,19 +97,13 @@ class ExpiryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "pay"})
-  void choose_attachment_takesNoPlaceAndStaysWithAnyOfItsBuilds(String service) throws IOException {
-    Hash orphan = add(service, 2, 0, "", attachedTo(Hash.of(new byte[9])));
-    add(service, 0, 0, "", attachedTo(Hash.of(new byte[9])));
-    add(service, 3, 3, "pay-3");
-    Hash old = add(service, 4, 4, "pay-2");
-    Hash pinned = add(service, 5, 5, "pay-1", new Note(Note.Kind.PIN, "", 1));
-    Hash ofOld = add(service, 6, 0, "", attachedTo(old));
-    add(service, 7, 0, "", attachedTo(old), attachedTo(pinned));
+  void choose_oldAotCache_takesNoPlaceAndGoesOnceUnusedForADay(String service) throws IOException {
+    Hash newest = add(service, 3, 3, "pay-2");
+    add(service, 0, 0, "", attachedTo(newest));
+    Hash unused = add(service, 2, 0, "", attachedTo(newest));
+    add(service, 4, 4, "pay-1");
 
-    assertThat(expired("* unused-for 0s")).containsExactly("pay-2", orphan.toString());
-    assertThat(Attachments.goingWith(List.of(builds.get(3)), builds))
-        .map(Build::fingerprint)
-        .containsExactly(ofOld);
+    assertThat(expired("* unused-for 0s")).containsExactly("pay-1", unused.toString());
   }
 
   @Test

@@ -386,32 +386,6 @@ class PipelineTest {
         .contains(cluster.names);
   }
 
-  @Test
-  void retire_attachment_goesWithTheLastOfItsBuilds() throws Exception {
-    cluster.startAll();
-    seed(BUILD, "shop-1");
-    seed(OTHER_BUILD, "shop-2");
-    Hash attachment = Hash.of(new byte[9]);
-    var config = new CacheClient.Config(cluster.addresses(), cluster.key, attachment, "");
-    try (CacheClient carrier = CacheClient.startWithoutReceiving(config)) {
-      carrier.attachTo(BUILD);
-      carrier.attachTo(OTHER_BUILD);
-      assertThat(carrier.save(PATIENCE_MS)).isEmpty();
-      work(carrier, State.SEEDED);
-    }
-    assertThat(run("pin", "shop-1").status()).isZero();
-    try (CacheAdmin admin =
-        new CacheAdmin(cluster.addresses(), cluster.key, Duration.ofMillis(PATIENCE_MS))) {
-      assertThat(Survey.ofAll(admin).find("shop-1").notes().firstSavedAtS()).isPositive();
-    }
-
-    assertThat(run("retire", "--keep-last=0").out())
-        .contains("retired " + OTHER_BUILD)
-        .doesNotContain(attachment.toString());
-    assertThat(run("unpin", "shop-1").status()).isZero();
-    assertThat(run("retire", "shop-1").out()).contains("retired " + BUILD, "retired " + attachment);
-  }
-
   private CacheClient start(List<Address> addresses, Hash build, String name) {
     Traits traits = Traits.parse(Traits.MAIN_CLASS + "\tShop");
     var config = new CacheClient.Config(addresses, cluster.key, build, "", name, traits);

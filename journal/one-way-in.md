@@ -1,0 +1,14 @@
+# One way in
+
+## No AOT cache of our own
+
+**The problem.** `--aot` was a second way to ship code. A seeder made an archive of classes, the nodes stored it as an attachment, and the launcher checked it before each start. It had about 3,300 lines and over 90 cases, of which seven stayed open. It changed the order in which reflection lists methods, and a revoked file stayed in use wherever no node answered within 100 ms.
+
+| Option | Result |
+| --- | --- |
+| Guard it further | Each round of fixes had shown new bugs, and no guard reaches a file on a host that is cut off. |
+| Delete it, and let users give the JDK's own flags | Chosen. The service then behaves as under plain `java` with that flag, and gets shared code. |
+
+**What it costs.** Users make the file in their image's build, and the JDK's own faults are theirs: stale classes after a jar has changed, and adapters for the maker's processor. The recipe turns those adapters off, and `aot-cache-crashes-on-older-processor` now tests the recipe.
+
+**Old stores.** The kind of note stays, so that such a build never counts as a service's newest release. It goes once it has been unused for a day, since no new client reads it.
