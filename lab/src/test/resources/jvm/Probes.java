@@ -360,12 +360,6 @@ public class Probes {
     }
   }
 
-  static class CpuFeatures {
-    static int run(int i) {
-      return (int) (i * 1.5f) + 1;
-    }
-  }
-
   /** The frame of run has the twelve numbers that its inlined callee keeps across a call. */
   static class DoubledStacks {
     static long[] numbers = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};

@@ -20,6 +20,9 @@ public final class Traits {
   /** The trait that is the same for the builds of one release, whatever their JVMs. */
   public static final String CODE = "code";
 
+  /** The trait that names the kind of processor, on the stock JVM. */
+  public static final String PROCESSOR = "processor";
+
   private static final int MAX_COUNT = 128;
   private static final int NAME_CHARS = 80;
 

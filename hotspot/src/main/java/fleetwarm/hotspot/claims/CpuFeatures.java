@@ -5,22 +5,23 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.World;
-import fleetwarm.hotspot.vm.Processor;
 
-/** The processor has instructions that the code may use, and the VM's flags allow them. */
-public final class CpuFeatures extends Claim<World> {
+/**
+ * The processor has some instructions. Only the stored entries of releases up to cd585b2e have this
+ * claim, and {@code inspect} lists it. Today the fingerprint covers the processor.
+ */
+final class CpuFeatures extends Claim<World> {
   private final long features;
   private final String names;
 
-  /** The set is one of {@link Processor}'s. */
-  public CpuFeatures(long features, String names) {
+  CpuFeatures(long features, String names) {
     this.features = features;
     this.names = names;
   }
 
   @Override
   public Verdict check(World world, Watch watch) {
-    return NameClaim.settled((features & ~Processor.features()) == 0);
+    return NameClaim.settled(false);
   }
 
   @Override
@@ -35,8 +36,6 @@ public final class CpuFeatures extends Claim<World> {
 
   @Override
   public String observed(World world) {
-    return "it lacks "
-        + Processor.namesOf(features & ~Processor.features())
-        + ", or a flag such as -XX:UseAVX turns that off";
+    return "an earlier release of fleetwarm made the entry";
   }
 }

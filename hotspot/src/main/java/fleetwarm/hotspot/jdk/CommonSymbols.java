@@ -332,6 +332,7 @@ public class CommonSymbols {
   public static final String UNSAFE_METHODS = "_ZL32jdk_internal_misc_Unsafe_methods";
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
   public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
+  public static final String VM_VERSION_CPUID_INFO = "_ZN10VM_Version11_cpuid_infoE";
   public static final String VM_VERSION_FEATURES_NAMES = "_ZN10VM_Version15_features_namesE";
   public static final String Z_ARGUMENTS_CREATE_HEAP = "_ZN10ZArguments11create_heapEv";
   public static final String Z_COLLECTED_HEAP_MEMORY_USAGE = "_ZN14ZCollectedHeap12memory_usageEv";

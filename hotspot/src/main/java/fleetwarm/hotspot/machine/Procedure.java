@@ -14,6 +14,7 @@ public final class Procedure {
   private static final int RDX = 2;
   private static final int[] ARGUMENTS = {7, 6, RDX, RCX, 8, 9};
   private static final int WIDE = 0x48;
+  private static final int JAVAS_MXCSR = 0x1F80;
 
   /** A constant, or a place in the frame. */
   public static final class Word {
@@ -151,6 +152,14 @@ public final class Procedure {
 
   public void fence() {
     emit(0x00240483F0L, 5); // lock add [rsp], 0
+  }
+
+  /** Has this thread compute as Java does: it rounds to nearest, and keeps subnormal numbers. */
+  public void resetFloatingPointMode() {
+    Word mode = buffer(Integer.BYTES);
+    store(mode, 0, Word.of(JAVAS_MXCSR), Integer.BYTES);
+    fetch(RAX, mode);
+    emit(0x10AE0F, 3); // ldmxcsr [rax]
   }
 
   public Word add(Word one, Word other) {

@@ -120,6 +120,8 @@ final class Hooks {
     Word environment = p.load(p.load(parser, Unpublished.PARSE_COMPILE), Unpublished.COMPILE_ENV);
     Word id = compileIdOf(p, p.load(environment, Unpublished.ENV_TASK));
     p.jumpIf(id, Test.EQUAL, p.load(trace, Trace.COMPILE_ID), same);
+    // The thread has its maker's mode, which a native library may have set to flush tiny numbers.
+    p.resetFloatingPointMode();
     p.store(trace, Trace.COMPILE_ID, id);
     p.store(trace, Trace.ENVIRONMENT, environment);
     p.store(trace, Trace.STEP_COUNT, Word.ZERO);

@@ -247,7 +247,6 @@ public final class Description {
   public static final class Make {
     public static final String LACKS_FLAGS =
         " UseCompactObjectHeaders UseObjectMonitorTable AlwaysRecordEvolDependencies AOTCache ";
-    public static final String LACKS_FEATURES = " SHA512 AVX_IFMA ";
     public static final boolean HAS_ONE_TABLE_OF_MEMBERS = true;
     public static final boolean LISTS_INLINED_ON_REQUEST = true;
     public static final boolean OPTIMIZES_BARRIERS = true;

@@ -265,9 +265,6 @@ public final class Description {
     /** The flags that we know and that this JDK lacks, each between spaces. They count as off. */
     public static final String LACKS_FLAGS = "";
 
-    /** The same for features of the processor. */
-    public static final String LACKS_FEATURES = "";
-
     /** Whether the rows for fields and for calls are one table, right behind the pool's cache. */
     public static final boolean HAS_ONE_TABLE_OF_MEMBERS = false;
 

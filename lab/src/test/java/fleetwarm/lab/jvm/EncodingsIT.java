@@ -35,7 +35,7 @@ class EncodingsIT {
   @Execution(CONCURRENT)
   @CsvSource({
     "-XX:+UseG1GC, -Xmx8g -XX:G1HeapRegionSize=32m, -Xmx5g -XX:G1HeapRegionSize=1m",
-    "-XX:+UseG1GC -XX:-UseCompressedOops, -Xmx1g -XX:UseAVX=0, -Xmx40g",
+    "-XX:+UseG1GC -XX:-UseCompressedOops -XX:UseAVX=0, -Xmx1g, -Xmx40g",
     "-XX:+UseG1GC -Xmx1g, -XX:HeapBaseMinAddress=64g, -XX:HeapBaseMinAddress=100g",
     "-XX:+UseG1GC -Xshare:off, -Xmx200m, -Xmx1g",
     "-XX:+UseSerialGC, -Xmx200m, -Xmx1g",

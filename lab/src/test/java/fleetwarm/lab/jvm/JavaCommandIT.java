@@ -146,10 +146,7 @@ class JavaCommandIT {
 
     assertThat(byName.out())
         .as(byName.err())
-        .contains(
-            "routine  shop.Shop.price(I)I in app",
-            "shop.Shop$Tax.on(I)I has the bytecode",
-            "the processor has")
+        .contains("routine  shop.Shop.price(I)I in app", "shop.Shop$Tax.on(I)I has the bytecode")
         .doesNotContain("no claim names");
     assertThat(inspect("--build", shop.fingerprint, "Shop.price").out()).isEqualTo(byName.out());
     assertThat(inspect("--name", SeededShop.NAME, "Shop.order").out())

@@ -27,14 +27,7 @@ class OtherMachineIT {
 
   @ParameterizedTest
   @Execution(CONCURRENT)
-  @ValueSource(
-      strings = {
-        "-Xmx5g",
-        "-Xmx24g",
-        "-XX:G1HeapRegionSize=1m",
-        "-XX:-TieredCompilation",
-        "-XX:UseAVX=2"
-      })
+  @ValueSource(strings = {"-Xmx5g", "-Xmx24g", "-XX:G1HeapRegionSize=1m", "-XX:-TieredCompilation"})
   void sameEncoding_startsWarm(String flag) throws Exception {
     Guest guest = shop.with((flag + STRAIN).split(" "));
     Jvm instance = guest.instance();
@@ -70,15 +63,16 @@ class OtherMachineIT {
 
   @Test
   @Execution(CONCURRENT)
-  void fewerFeatures_refusesTheCode() throws Exception {
+  void fewerFeatures_isAnotherBuild_andSaysSo() throws Exception {
     Guest guest = shop.with("-XX:UseAVX=0");
     Jvm instance = guest.instance();
 
-    instance.awaitExplanation(ORDER, "it expected that the processor has");
+    instance.awaitExplanation(ORDER, "processor");
     assertThat(instance.runsCachedCode(ORDER)).isFalse();
     instance.call(ORDER, 1000);
 
     guest.assertSameAsPlain(instance);
+    assertThat(instance.fingerprint()).isNotEqualTo(shop.fingerprint);
   }
 
   /** The JVM may then encode classes in another way, or in the same way from another base. */

@@ -1,7 +1,6 @@
 package fleetwarm.lab.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
@@ -48,7 +47,6 @@ class SafeguardsIT {
   private static final Probe TEXT = new Probe("Text", "SameText", "it has another text");
   private static final Probe BOXES = new Probe("BoxCache", "", "");
   private static final Probe PRESENT = new Probe("Present", "Present", "");
-  private static final Probe FEATURES = new Probe("CpuFeatures", "CpuFeatures", "it lacks");
   private static final Probe STACKS =
       new Probe("DoubledStacks", "DoubledStacks", "started without the launcher");
   private static final Probe MAPPING =
@@ -83,7 +81,7 @@ class SafeguardsIT {
 
   /** Without one of these the answer stays right, but the code gets in or stays in. */
   private static final List<Probe> HARMLESS_HERE =
-      List.of(LINKED, NESTMATES, TEXT, PRESENT, FEATURES, STACKS, MAPPING, IMPLEMENTOR);
+      List.of(LINKED, NESTMATES, TEXT, PRESENT, STACKS, MAPPING, IMPLEMENTOR);
 
   /** The code loads what these objects hold, and so needs no claim on it. */
   private static final List<Probe> LOADED =
@@ -93,7 +91,6 @@ class SafeguardsIT {
 
   private static final List<Probe> ALL = join(CLAIMS, join(DEPENDENCIES, HARMLESS_HERE));
   private static final String EXPORT = "--add-exports=java.base/jdk.internal.util=ALL-UNNAMED";
-  private static final String NO_AVX = "-XX:UseAVX=0";
   private static final String USUAL_STACKS = "-XX:ThreadStackSize=1024";
 
   @AutoClose private static Stage stage;
@@ -140,6 +137,7 @@ class SafeguardsIT {
       }
     }
 
+    kinds.remove("CpuFeatures"); // Only earlier releases made it.
     assertThat(kinds).isNotEmpty().isSubsetOf(ALL.stream().map(Probe::kind).toList());
   }
 
@@ -241,19 +239,6 @@ class SafeguardsIT {
     spring(instance, BOXES);
 
     honest.assertSameAsPlain(instance);
-  }
-
-  /** This processor does have the instructions, so all that shows is that the code gets in. */
-  @Test
-  @Execution(CONCURRENT)
-  void cpuFeatures_keptAndDropped() throws Exception {
-    assumeTrue(Files.readString(Path.of("/proc/cpuinfo")).contains(" avx2 "));
-    Jvm kept = honest.withFlags(NO_AVX).instance();
-    Jvm dropped = forged.withFlags(NO_AVX).instance();
-
-    kept.awaitExplanation(FEATURES.run(), FEATURES.objection);
-    assertThat(kept.runsCachedCode(FEATURES.run())).isFalse();
-    dropped.awaitCachedCode(FEATURES.run());
   }
 
   /** The cases of faults/stack show the overflow. Here all that shows is that the code gets in. */
