@@ -13,23 +13,22 @@ from checks.job import Job, Outcome
 
 # The tests have deadlines, so the rest of the cores stays free for their bursts.
 BUSY_SHARE = 0.7
-# The lab takes the ports below these, and the kernel gives those above to clients.
-FIRST_PORT, MOST_SLOTS = 16_400, 40
 
 
 def room() -> schedule.Room:
-    count = len(os.sched_getaffinity(0))
-    first_port = int(os.environ.get("FIRST_PORT", FIRST_PORT))
+    ours = os.sched_getaffinity(0)
+    if os.geteuid() != 0:  # Its jobs share the machine's ports.
+        return schedule.Room(ours, float("inf"), 1, cores.Slack())
     if "JOBS" in os.environ:
-        return schedule.Room(float("inf"), int(os.environ["JOBS"]), first_port, cores.Slack())
-    return schedule.Room(BUSY_SHARE * count, min(MOST_SLOTS, count * 4 // 3), first_port, cores.Slack())
+        return schedule.Room(ours, float("inf"), int(os.environ["JOBS"]), cores.Slack())
+    return schedule.Room(ours, BUSY_SHARE * len(ours), 2 * len(ours), cores.Slack())
 
 
 def main() -> bool:
     parser = argparse.ArgumentParser(
         "check",
         description="Runs the formatters, linters, tests and fault cases.",
-        epilog="LOGS names the folder for logs. JOBS fixes how many run at once; each takes 400 ports from FIRST_PORT on.",
+        epilog="LOGS names the folder for logs. JOBS fixes how many jobs run at once.",
     )
     parser.add_argument(
         "names", nargs="*", metavar="NAME", help="lint, unit, integration, jdks, jdk21, or a folder in faults/"
@@ -42,7 +41,7 @@ def main() -> bool:
             parser.error(f"there is no JDK in {arguments.jdk}")
         os.environ.update(JAVA25_HOME=str(arguments.jdk.resolve()), OTHER_JDKS="")
         os.environ.pop("JAVA21_HOME", None)
-    launcher = arguments.launcher or ROOT / "fleetwarm"
+    launcher = arguments.launcher.absolute() if arguments.launcher else ROOT / "fleetwarm"
     suites = [] if arguments.launcher else catalog.suites()
     try:
         cases = catalog.cases(launcher)
@@ -57,7 +56,7 @@ def main() -> bool:
     if set(jobs) - set(suites) and subprocess.run([launcher, "--help"], stdout=subprocess.DEVNULL).returncode != 0:
         return False
 
-    logs = Path(os.environ.get("LOGS") or tempfile.mkdtemp())
+    logs = Path(os.environ.pop("LOGS", "") or tempfile.mkdtemp()).resolve()
     logs.mkdir(parents=True, exist_ok=True)
     outcomes: dict[Job, Outcome] = {}
     signal.signal(signal.SIGTERM, signal.default_int_handler)

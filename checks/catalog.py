@@ -5,15 +5,15 @@ from pathlib import Path
 
 from checks import ROOT
 from checks.job import Job
+from checks.schedule import CORES_FOR_DEADLINES
 
 MAVEN_LIMIT_S = 5400
-# The loads of faults/deadlines overload a smaller machine, which only reports them.
-CORES_FOR_DEADLINES = 16
 
 
 def cases(launcher: Path) -> list[Job]:
     faults = ROOT / "faults"
     timed = {line.partition(" ")[0] for line in (faults / "unsteady.txt").read_text().splitlines()}
+    # The loads of faults/deadlines overload a smaller machine, which only reports them.
     if len(os.sched_getaffinity(0)) < CORES_FOR_DEADLINES:
         timed |= {case.name for case in (faults / "deadlines").iterdir()}
     environment = {"JAVA_HOME": os.environ["JAVA25_HOME"]} if "JAVA25_HOME" in os.environ else {}

@@ -1,17 +1,19 @@
 """One command of the checks, and how it ended."""
 import contextlib
-import ctypes
 import os
+import shutil
 import signal
 import subprocess
+import sys
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from checks import cores
+from checks import cores, sandbox
 from checks.costs import Cost
 
-PR_SET_CHILD_SUBREAPER = 36
+# Below the ports that the kernel gives to clients.
+FIRST_PORT = 16_400
 
 
 @dataclass(frozen=True)
@@ -33,37 +35,37 @@ class Job:
     is_enforced: bool = True
     # An open case may go wrong, but must be able to run.
     is_open: bool = False
-    # It judges by the clock, and so runs last, with no other job beside it.
+    # It judges by the clock, and so runs last, with no other job on its cores.
     is_alone: bool = False
     process: subprocess.Popen[bytes] | None = None
 
-    def run(self, log: Path, first_port: int) -> Outcome:
-        """Runs in a process group of its own, which ends with it."""
-        # Orphans come to this process, so that their CPU time can be counted.
-        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    def run(self, logs: Path, own_cores: set[int]) -> Outcome:
+        """Leaves its output in NAME.log. If it fails, its /tmp stays in NAME.tmp."""
+        folder = logs / f"{self.name}.tmp"
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir()
+        folder.chmod(0o1777)
+        pinned = ["taskset", "--cpu-list", ",".join(map(str, own_cores))]
         start, ticks = time.monotonic(), cores.ticks()
-        with log.open("wb") as output:
+        with (logs / f"{self.name}.log").open("wb") as output:
             self.process = process = subprocess.Popen(
-                ["timeout", "--foreground", "-k", "20", str(self.limit_s), "env", "--default-signal", *self.command],
-                env=os.environ | self.environment | {"FIRST_PORT": str(first_port)},
+                [*pinned, sys.executable, "-I", sandbox.__file__, str(folder), str(self.limit_s), *self.command],
+                env=os.environ | self.environment | {"FIRST_PORT": str(FIRST_PORT), "KEEP": "1"},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
+                # Linux may share the cores by session, and then no job starves another.
                 start_new_session=True,
             )
         _, status, usage = os.wait4(process.pid, 0)
         process.returncode = os.waitstatus_to_exitcode(status)
-        cpu_s = usage.ru_utime + usage.ru_stime
-        self.send(signal.SIGKILL)
         self.process = None
-        with contextlib.suppress(ChildProcessError):
-            while True:
-                usage = os.wait4(-process.pid, 0)[2]
-                cpu_s += usage.ru_utime + usage.ru_stime
-        spent = cores.ticks() - ticks
-        return Outcome(process.returncode, Cost(time.monotonic() - start, cpu_s), spent.stolen / max(spent.all, 1))
+        cost, spent = Cost(time.monotonic() - start, usage.ru_utime + usage.ru_stime), cores.ticks() - ticks
+        if process.returncode == 0 or (self.is_open and process.returncode == 1):
+            shutil.rmtree(folder, ignore_errors=True)
+        return Outcome(process.returncode, cost, spent.stolen / max(spent.all, 1))
 
-    def send(self, number: signal.Signals) -> None:
+    def stop(self) -> None:
         if process := self.process:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, number)
+                os.killpg(process.pid, signal.SIGTERM)

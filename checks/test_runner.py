@@ -1,7 +1,10 @@
 import contextlib
+import fcntl
 import io
+import os
 import tempfile
 import unittest
+from unittest import mock
 from pathlib import Path
 
 from checks import catalog, report, schedule
@@ -14,10 +17,11 @@ class RunnerTest(unittest.TestCase):
         self.logs = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
     def job(self, name, script, **options):
-        return Job("area", name, ["sh", "-c", f"cd {self.logs}; {script}"], **options)
+        return Job("area", name, ["sh", "-c", f'cd "$0"; {script}', str(self.logs)], **options)
 
     def outcomes(self, *jobs, costs={}, cores=100, slack=1):
-        return dict(schedule.run(list(jobs), costs, schedule.Room(cores, 4, 1000, lambda: slack), self.logs))
+        room = schedule.Room(os.sched_getaffinity(0), cores, 4, lambda: slack)
+        return dict(schedule.run(list(jobs), costs, room, self.logs))
 
     def summary(self, *jobs):
         with contextlib.redirect_stdout(io.StringIO()) as printed:
@@ -59,17 +63,40 @@ class RunnerTest(unittest.TestCase):
 
     def test_run_keeps_jobs_that_are_alone_for_last_and_apart(self):
         jobs = [self.job(name, f"echo {name} >>order; sleep 1; echo . >>order", is_alone=name != "a") for name in "abc"]
-        self.outcomes(*jobs, costs={"a": Cost(1, 0), "b": Cost(9, 0), "c": Cost(5, 0)})
+        self.outcomes(*jobs, costs={"a": Cost(1, 0), "b": Cost(9, 90), "c": Cost(5, 60)})
         self.assertEqual((self.logs / "order").read_text().split(), list("a.b.c."))
 
-    def test_run_gives_jobs_at_once_their_own_ports(self):
-        script = "touch $FIRST_PORT; until [ -e 1000 ] && [ -e 1400 ]; do sleep 0.1; done"
-        jobs = [self.job(name, script, limit_s=60) for name in "ab"]
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "it divides the cores")
+    @mock.patch.object(schedule, "CORES_FOR_DEADLINES", 1)
+    def test_run_gives_light_jobs_that_are_alone_their_own_cores(self):
+        script = "grep Cpus_allowed_list /proc/self/status >{0}; until [ -s a ] && [ -s b ]; do sleep 0.1; done"
+        jobs = [self.job(name, script.format(name), is_alone=True, limit_s=60) for name in "ab"]
+        self.outcomes(*jobs, costs={"a": Cost(9, 0), "b": Cost(9, 0)})
+        cores = {int((self.logs / name).read_text().split()[1]) for name in "ab"}
+        self.assertEqual(len(cores), 2)
+
+    @unittest.skipIf(os.geteuid() != 0, "only root's jobs have their own network")
+    def test_run_gives_jobs_at_once_the_same_port_and_their_own_tmp(self):
+        listen = "import os, socket, time; s = socket.create_server(('127.0.0.1', 16400)); open('{0}', 'w'); "
+        meet = "[time.sleep(0.1) for _ in iter(lambda: os.path.exists('a') and os.path.exists('b'), True)]"
+        script = f'mkdir /tmp/own && python3 -c "{listen}{meet}"'
+        jobs = [self.job(name, script.format(name), limit_s=60) for name in "ab"]
         self.assertEqual(self.summary(*jobs), (True, "2 passed, 0 failed, 0 skipped"))
 
-    def test_run_ends_what_a_job_left_running(self):
-        self.outcomes(self.job("leaves", "sleep 600 & echo $! >pid"))
-        self.assertFalse(Path("/proc", (self.logs / "pid").read_text().strip()).exists())
+    def test_run_ends_what_a_job_left_running_in_another_session(self):
+        self.outcomes(self.job("leaves", "exec 9>lock; flock 9; setsid sleep 600 & sleep 0.5"))
+        with (self.logs / "lock").open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def test_run_keeps_only_the_tmp_of_a_failed_job(self):
+        self.outcomes(self.job("right", "touch /tmp/trace"), self.job("wrong", "touch /tmp/trace; exit 1"))
+        self.assertEqual(list(self.logs.glob("*.tmp/trace")), [self.logs / "wrong.tmp/trace"])
+
+    def test_run_has_the_jvms_of_a_late_job_print_their_threads(self):
+        self.outcomes(
+            self.job("late", "sleep 600 | java -m jdk.compiler/com.sun.tools.javac.Main @/dev/stdin", limit_s=10)
+        )
+        self.assertIn("Full thread dump", (self.logs / "late.log").read_text())
 
     def test_select_takes_areas_and_names_and_refuses_others(self):
         jobs = [Job("disk", "a", []), Job("disk", "b", []), Job("keys", "c", []), Job("keys", "d", [])]
