@@ -1,7 +1,8 @@
 # An image for nodes, and a base for instances. Build it in the unpacked distribution:
-#   docker build -f deploy/Dockerfile -t fleetwarm:0.1.0 .
+#   docker buildx build --platform linux/amd64,linux/arm64 -f deploy/Dockerfile -t fleetwarm:0.1.0 .
+# On Arm it only lets a pod that has opted in start as plain java.
 FROM eclipse-temurin:17
 COPY . /opt/fleetwarm
-RUN /opt/fleetwarm/fleetwarm prepare
+RUN [ "$(uname -m)" != x86_64 ] || /opt/fleetwarm/fleetwarm prepare
 USER 10001
 ENTRYPOINT ["/opt/fleetwarm/fleetwarm"]

@@ -2,6 +2,10 @@
 # copy-agent.sh FOLDER: copies the part of this installation that a service needs, for an init container.
 set -eu
 to=${1:?usage: copy-agent.sh FOLDER}
+if [ "$(uname -m)" != x86_64 ]; then
+  echo "fleetwarm: the service will run as plain java, because this host's processor is not x86-64."
+  exit 0
+fi
 from=$(dirname "$0")/..
 mkdir -p "$to"
 draft=$(mktemp "$to/.copy.XXXXXX")

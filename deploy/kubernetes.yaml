@@ -51,6 +51,7 @@ spec:
       annotations:
         prometheus.io/scrape: "true"
         prometheus.io/port: "7400"
+        cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes: tmp
     spec:
       automountServiceAccountToken: false
       nodeSelector: {kubernetes.io/arch: amd64}

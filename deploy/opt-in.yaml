@@ -3,9 +3,13 @@
 #   kubectl patch deployment shop --patch-file opt-in.yaml
 spec:
   template:
+    metadata:
+      annotations:
+        # Keep the names that your pod has here already.
+        cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes: fleetwarm-agent
     spec:
-      # The init container runs on no other host.
-      nodeSelector: {kubernetes.io/arch: amd64}
+      # If you have built the image for x86-64 only:
+      # nodeSelector: {kubernetes.io/arch: amd64}
       containers:
         - name: shop
           env:
@@ -14,8 +18,11 @@ spec:
             - {name: FLEETWARM_KEY_FILE, value: /etc/fleetwarm-agent/key}
             # With the chart's relays:
             # - {name: FLEETWARM_RELAY, value: fleetwarm-relay.fleetwarm.svc:7401}
-            - {name: FLEETWARM_OPTIONS, value: --auto-seed}
+            # Add --name and your image, where your pipeline can change that with each release.
+            - {name: FLEETWARM_OPTIONS, value: --metrics 0.0.0.0:7402 --auto-seed}
             - {name: LD_PRELOAD, value: /opt/fleetwarm-agent/lib/libfleetwarm.so}
+          ports:
+            - {name: fleetwarm, containerPort: 7402}
           volumeMounts:
             - {name: fleetwarm-agent, mountPath: /opt/fleetwarm-agent, readOnly: true}
             - {name: fleetwarm-key, mountPath: /etc/fleetwarm-agent, readOnly: true}
@@ -30,8 +37,8 @@ spec:
             requests: {cpu: 100m, memory: 32Mi}
             limits: {cpu: 100m, memory: 32Mi}
           securityContext:
+            # If the pod has "runAsUser: 0", name another user here.
             runAsNonRoot: true
-            runAsUser: 10001
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}

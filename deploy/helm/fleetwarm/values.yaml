@@ -2,6 +2,11 @@
 
 # The image of deploy/Dockerfile.
 image: fleetwarm:0.1.0
+# Whether it was built for arm64 too. If not, a pod that opts in is kept to x86-64 hosts.
+imageHasArm: true
+
+# The user and group of the chart's own pods. Make it "" where the cluster chooses them, as OpenShift does.
+user: 10001
 
 # A secret in the release's namespace that has the fleet key as "fleet.key".
 fleetKeySecret: fleetwarm-key
@@ -47,7 +52,6 @@ expiry:
 
 jobs:
   # For the Jobs that store keys, expire builds and change the members. Empty for those of the nodes.
-  # If given, they are also for the pod that "--wait" waits for, which else asks for 100m and 64Mi.
   resources: {}
   # The removal of members fails after so long. Keep it below Helm's --timeout, which is 300 s by default.
   removalSeconds: 240
@@ -55,3 +59,5 @@ jobs:
 # Whether a pod can opt in with an annotation, where Kubernetes has MutatingAdmissionPolicy.
 # Only one release in a cluster can have this on.
 annotation: true
+# Its version, v1 or v1beta1. Only "helm template" needs this, as it cannot ask the cluster.
+policyVersion: ""

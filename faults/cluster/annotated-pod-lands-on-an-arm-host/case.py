@@ -41,7 +41,9 @@ try:
     run("mount", "-t", "tmpfs", "none", work)
     Network()
     api = ControlPlane(work)
-    api.must("helm install fleetwarm -n fleetwarm --create-namespace", home / "deploy/helm/fleetwarm")
+    api.must(
+        "helm install fleetwarm -n fleetwarm --create-namespace --set=imageHasArm=false", home / "deploy/helm/fleetwarm"
+    )
     eventually("the namespace is set up", lambda: api.get("default", "serviceaccount/default"))
     eventually("control: a pod for x86-64 opts in", lambda: fate(admitted(nodeSelector={ARCH: "amd64"})) == WARM)
     for spec, expected in [

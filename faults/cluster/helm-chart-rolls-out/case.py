@@ -43,18 +43,15 @@ def check_templates():
     def objects(text):
         return {document["kind"]: document for document in yaml.safe_load_all(text) if document}
 
-    rendered = api.must("helm template fleetwarm", chart)
+    rendered = api.must("helm template fleetwarm --set=annotation=false", chart)
     assert objects(rendered) == objects((deploy / "kubernetes.yaml").read_text()), "kubernetes.yaml is not the chart's"
     for wrong, cause in ("--set=nodes.count=4", "count"), ("--set=node.count=3", "node"), (SERVICES, "kubectlImage"):
-        done = api.call("helm template fleetwarm", chart, wrong)
+        done = api.call("helm template fleetwarm --set=annotation=false", chart, wrong)
         assert done.returncode != 0 and cause in done.stderr, f"{wrong}: {done.stderr}"
-
-
-def would_end_helms_wait():
-    pod = api.pods("fleetwarm", "fleetwarm-ready-")[0]
-    (container,) = pod["spec"]["containers"]
-    container["command"] = container["readinessProbe"]["exec"]["command"]
-    return kubelet.start(pod).process.wait() == 0
+    assert "policyVersion" in api.call("helm template fleetwarm", chart).stderr, "the policy is left out in silence"
+    rendered = objects(api.must("helm template fleetwarm --set=policyVersion=v1,user=", chart))
+    assert rendered["MutatingAdmissionPolicy"]["apiVersion"] == "admissionregistration.k8s.io/v1"
+    assert "10001" not in json.dumps(rendered["StatefulSet"]), "the cluster cannot choose the user"
 
 
 def install():
@@ -68,11 +65,8 @@ def install():
     pods = [api.pods("fleetwarm", f"fleetwarm-{i}")[0] for i in range(5)]
     for pod in pods:
         kubelet.give_address(pod)
-    assert not would_end_helms_wait(), "--wait would pass with no node"
-    kubelet.boxes.clear()
     for node in [kubelet.start(pod) for pod in pods]:
         eventually(f"{node.name} is ready", lambda: get(node, 7400, "/ready"))
-    eventually("--wait would pass", would_end_helms_wait)
 
     assert kubelet.start(api.pods("fleetwarm", "fleetwarm-keys-1")[0]).process.wait() == 0, "the keys were not stored"
     upgrade = "helm upgrade fleetwarm -n fleetwarm --reuse-values"
@@ -128,7 +122,42 @@ def check_opting_in():
         api.must("kubectl create -n production -f -", text=json.dumps(deployment))
         api.must(f"kubectl patch -n production deployment {name} --patch-file {deploy}/opt-in.yaml")
         patched = admitted(api.get("production", f"deployment/{name}")["spec"]["template"])
+        # Nor can it know the image.
+        annotated = json.loads(json.dumps(annotated).replace("--name shop ", ""))
         assert patched == annotated, f"opt-in.yaml gives\n{patched}\nand the annotation\n{annotated}"
+
+
+def check_what_a_pod_gets():
+    def admitted(image="shop", annotations={}, env={}, container={}, **spec):
+        pod = template(OPT_IN | annotations, **env)
+        pod["spec"]["containers"][0] |= container | {"image": image}
+        pod = pod | {"apiVersion": "v1", "kind": "Pod", "spec": pod["spec"] | spec}
+        pod["metadata"]["name"] = "probe"
+        return json.loads(api.must("kubectl create --dry-run=server -o json -f -", text=json.dumps(pod)))
+
+    def options(**changes):
+        env = admitted(**changes)["spec"]["containers"][0]["env"]
+        return [variable["value"] for variable in env if variable["name"] == "FLEETWARM_OPTIONS"][-1]
+
+    def user(**changes):
+        return admitted(**changes)["spec"]["initContainers"][-1]["securityContext"].get("runAsUser")
+
+    metrics, digest = "--metrics 0.0.0.0:7402", "@sha256:0123456789ab"
+    evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes"
+    for got, expected in [
+        (options(image="example.test:5000/a/shop:v2"), f"--name example.test:5000/a/shop:v2 {metrics} --auto-seed"),
+        (options(image=f"shop{digest}{'f' * 52}"), f"--name shop{digest} {metrics} --auto-seed"),
+        (options(image="x" * 99 + "/" + "y" * 125 + ":v2"), f"--name {'y' * 125}:v2 {metrics} --auto-seed"),
+        (options(env={"FLEETWARM_OPTIONS": "--name own"}), f"--name shop {metrics} $(FLEETWARM_OPTIONS)"),
+        (options(hostNetwork=True), "--name shop --auto-seed"),
+        (options(container={"ports": [{"containerPort": 7402}]}), "--name shop --auto-seed"),
+        (options(container={"ports": [{"containerPort": 80, "name": "fleetwarm"}]}), "--name shop --auto-seed"),
+        (admitted()["metadata"]["annotations"][evictable], "fleetwarm-agent"),
+        (admitted(annotations={evictable: "own"})["metadata"]["annotations"][evictable], "own,fleetwarm-agent"),
+        (user(securityContext={"runAsUser": 1000680000}), None),
+        (user(securityContext={"runAsUser": 0}, initContainers=[{"name": "own", "image": "own"}]), 10001),
+    ]:
+        assert got == expected, f"expected {expected}, got {got}"
 
 
 def roll_out():
@@ -136,7 +165,7 @@ def roll_out():
     answer = eventually("a pod without its secret serves", lambda: get(keyless, 8080, "/"))
     first = kubelet.start(create("first", template(OPT_IN)))
     eventually("the first pod serves", lambda: get(first, 8080, "/"))
-    reading = template({"fleetwarm/key-secret": "fleetwarm-shop-reader"}, FLEETWARM_OPTIONS="--metrics 0.0.0.0:9404")
+    reading = template({"fleetwarm/key-secret": "fleetwarm-shop-reader"})
     second = kubelet.start(create("second", reading))
     eventually("the second pod serves", lambda: get(second, 8080, "/"))
 
@@ -144,7 +173,7 @@ def roll_out():
         for box in [first] * 50 + [second]:
             assert get(box, 8080, "/") == answer, f"{box.name} answers otherwise"
         return re.search(
-            r"^fleetwarm_instance_installed_from_cache\S* [1-9]", get(second, 9404, "/metrics") or "", re.M
+            r"^fleetwarm_instance_installed_from_cache\S* [1-9]", get(second, 7402, "/metrics") or "", re.M
         )
 
     eventually("the second pod runs the first's code", has_code)
@@ -261,7 +290,7 @@ try:
     check_templates()
     install()
     saved = Saved(kubelet.images["fleetwarm:0.1.0"], home, work)
-    for step in check_opting_in, roll_out, expire, resize:
+    for step in check_opting_in, check_what_a_pod_gets, roll_out, expire, resize:
         step()
         saved.check(step.__name__)
     start_through(add_relays())

@@ -1,4 +1,5 @@
 import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -26,6 +27,14 @@ def has_a_host(pool):
     return count == 1
 
 
+def copies_nothing_elsewhere():
+    """No Arm host is at hand, so this one calls itself i686."""
+    script = ["setarch", "i686", "sh", home / "deploy/copy-agent.sh", work / "agent"]
+    got = subprocess.run(script).returncode, list(work.glob("agent/*"))
+    print(f"== the init container's status and files on another processor\nexpected: (0, [])\ngot:      {got}")
+    return got == (0, [])
+
+
 try:
     run("mount", "-t", "tmpfs", "none", work)
     Network()
@@ -33,7 +42,7 @@ try:
     api.must("helm install fleetwarm -n fleetwarm --create-namespace", home / "deploy/helm/fleetwarm")
     eventually("a pod opts in", lambda: "fleetwarm:0.1.0" in json.dumps(admitted("web")))
     assert has_a_host("web"), "the control, a pool of x86-64 hosts, failed"
-    is_right = has_a_host("thrifty")
+    is_right = has_a_host("thrifty") and copies_nothing_elsewhere()
 except Exception as failure:
     print("the case could not run:", repr(failure))
     sys.exit(2)

@@ -11,13 +11,24 @@
 {{ include "fleetwarm.addresses" (list . (printf ".%s.svc" .Release.Namespace)) }}
 {{- end }}
 
+{{/* Not empty if Helm can read the cluster, which "helm template" cannot. */}}
+{{- define "fleetwarm.seesCluster" -}}
+{{ if lookup "v1" "PersistentVolumeClaim" .Release.Namespace "" }}yes{{ end }}
+{{- end }}
+
 {{/* The version of MutatingAdmissionPolicy to use, if any. */}}
 {{- define "fleetwarm.policyVersion" -}}
+{{- if .Values.annotation }}
 {{- $found := "" }}
 {{- range list "admissionregistration.k8s.io/v1beta1" "admissionregistration.k8s.io/v1" }}
-{{- if and $.Values.annotation ($.Capabilities.APIVersions.Has (print . "/MutatingAdmissionPolicy")) }}{{ $found = . }}{{ end }}
+{{- if $.Capabilities.APIVersions.Has (print . "/MutatingAdmissionPolicy") }}{{ $found = . }}{{ end }}
+{{- end }}
+{{- with .Values.policyVersion }}{{ $found = print "admissionregistration.k8s.io/" . }}{{ end }}
+{{- if not (or $found (include "fleetwarm.seesCluster" .)) }}
+{{- fail "cannot tell which version of MutatingAdmissionPolicy the cluster has, and without it annotated pods start cold. Set policyVersion to v1 or v1beta1, as 'kubectl api-resources' shows, or annotation to false" }}
 {{- end }}
 {{- $found }}
+{{- end }}
 {{- end }}
 
 {{- define "fleetwarm.pod" -}}
@@ -29,8 +40,11 @@ nodeSelector: {kubernetes.io/arch: amd64}
 enableServiceLinks: false
 securityContext:
   runAsNonRoot: true
-  runAsUser: 10001
-  fsGroup: 10001
+  {{- /* With "--reuse-values", an earlier release's values have no such key. */}}
+  {{- with dig "user" 10001 .Values.AsMap }}
+  runAsUser: {{ int . }}
+  fsGroup: {{ int . }}
+  {{- end }}
   seccompProfile:
     type: RuntimeDefault
 {{- end }}

@@ -24,10 +24,17 @@ spec:
     matchLabels:
       app.kubernetes.io/name: {{ .Release.Name }}
 ---
+{{- $pod := include "fleetwarm.node" . }}
+{{- $old := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- $isRetry := and (not ($old.status).readyReplicas) (eq (dig "metadata" "annotations" "fleetwarm/installs" "" $old) (sha256sum $pod)) }}
+{{- $installs := and (include "fleetwarm.seesCluster" .) (or (not $old) $isRetry) }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ .Release.Name }}
+  {{- if $installs }}
+  annotations: {fleetwarm/installs: {{ sha256sum $pod | quote }}}
+  {{- end }}
 spec:
   serviceName: {{ .Release.Name }}
   replicas: {{ .Values.nodes.count }}
@@ -36,76 +43,19 @@ spec:
   # A rolling update of parallel pods ignores the disruption budget and the pods that it has not
   # reached, so with two nodes down it takes a third. Evict the pods instead, as the runbook shows.
   updateStrategy:
+    {{- if $installs }}
+    {{- /* Helm's "--wait" waits for the nodes only with this type, and the partition spares them all.
+    It also keeps an evicted pod as it was, so no change of the pods may come with it. */}}
+    type: RollingUpdate
+    rollingUpdate: {partition: 7}
+    {{- else }}
     type: OnDelete
+    {{- end }}
   selector:
     matchLabels:
       app.kubernetes.io/name: {{ .Release.Name }}
   template:
-    metadata:
-      labels:
-        app.kubernetes.io/name: {{ .Release.Name }}
-      annotations:
-        prometheus.io/scrape: "true"
-        prometheus.io/port: "7400"
-    spec:
-      automountServiceAccountToken: false
-      {{- include "fleetwarm.pod" . | nindent 6 }}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels:
-                  app.kubernetes.io/name: {{ .Release.Name }}
-      containers:
-        - name: node
-          image: {{ .Values.image | quote }}
-          args:
-            - node
-            - --listen
-            - 0.0.0.0:7400
-            - --advertise
-            - $(POD_NAME).{{ .Release.Name }}:7400
-            - --peers
-            - {{ include "fleetwarm.addresses" (list . "") }}
-            - --data
-            - /var/lib/fleetwarm/node
-            - --key-file
-            - /etc/fleetwarm/fleet.key
-            {{- range .Values.nodes.options }}
-            - {{ quote . }}
-            {{- end }}
-          env:
-            - name: POD_NAME
-              valueFrom:
-                fieldRef:
-                  fieldPath: metadata.name
-          ports:
-            - name: cache
-              containerPort: 7400
-          # A node listens once its store is open, which takes minutes on a slow disk. It exits by
-          # itself if that makes no headway for a minute, so this allows an hour.
-          startupProbe:
-            httpGet: {path: /live, port: cache}
-            periodSeconds: 2
-            failureThreshold: 1800
-          livenessProbe:
-            httpGet: {path: /live, port: cache}
-            timeoutSeconds: 5
-          readinessProbe:
-            httpGet: {path: /ready, port: cache}
-            periodSeconds: 2
-          resources: {{ toJson .Values.nodes.resources }}
-          {{- include "fleetwarm.containerSecurity" . | nindent 10 }}
-          volumeMounts:
-            - {name: data, mountPath: /var/lib/fleetwarm}
-            - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
-            # RocksDB unpacks its native library here.
-            - {name: tmp, mountPath: /tmp}
-      volumes:
-        {{- include "fleetwarm.keyVolume" . | nindent 8 }}
-        - name: tmp
-          emptyDir: {}
+    {{- $pod | nindent 4 }}
   volumeClaimTemplates:
     - metadata:
         name: data
