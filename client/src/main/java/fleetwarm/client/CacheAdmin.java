@@ -4,13 +4,14 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Roll;
+import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,6 +36,10 @@ public final class CacheAdmin implements AutoCloseable {
     }
   }
 
+  /** Ends the problem of a node that cannot list {@link #confirmations}. */
+  public static final String TOO_OLD =
+      "runs an earlier release, and may hand out the code: upgrade it";
+
   /** If a name leads to a host that hangs, its next one gets a timeout of its own. */
   private static final int MOST_HUNG_HOSTS = 4;
 
@@ -42,6 +47,7 @@ public final class CacheAdmin implements AutoCloseable {
   private static final int MOST_ROUNDS = 3;
 
   private static final int STRAGGLER_MS = 250;
+  private static final int COUNT_STRAGGLER_MS = 1_000;
 
   private final List<Address> addresses;
   private final FleetKey key;
@@ -205,35 +211,42 @@ public final class CacheAdmin implements AutoCloseable {
     return censuses;
   }
 
-  /** Asks these addresses for a build's instances, and tells why any gives no roll. */
-  public List<Roll> rolls(List<Address> asked, Hash fingerprint, Consumer<String> problems)
+  /**
+   * Asks these addresses which instances have dropped a revoked build's code, and tells why any
+   * does not say. Once a majority has answered, the others get only a moment more.
+   */
+  public List<Confirmations> confirmations(
+      List<Address> asked, Hash fingerprint, Consumer<String> problems)
       throws InterruptedException {
-    List<Link> chosen = linksTo(asked);
-    Broadcast broadcast =
-        new Broadcast(chosen, new Request.TakeRoll(fingerprint), Clock.after(timeoutMs));
+    Request request = new Request.ListConfirmations(fingerprint);
+    Broadcast broadcast = new Broadcast(linksTo(asked), request, Clock.after(timeoutMs));
     List<Call> silent = new ArrayList<>(broadcast.calls());
-    List<Roll> rolls = new ArrayList<>();
+    List<Confirmations> answers = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Roll told) {
-        rolls.add(told);
+      if (event.kind() == Call.Kind.ANSWERED
+          && event.call().answer() instanceof Confirmations told) {
+        answers.add(told);
         silent.remove(event.call());
+        if (answers.stream().map(Confirmations::member).distinct().count()
+            >= told.member().majority()) {
+          broadcast.endWithin(COUNT_STRAGGLER_MS);
+        }
       }
     }
     for (Call call : silent) {
       problems.accept(
           Call.isOfAnEarlierRelease(call.problem())
-              ? call.link.address
-                  + " runs an earlier release, and may hand out the code: upgrade it"
+              ? call.link.address + ": it " + TOO_OLD
               : call.problem());
     }
-    return rolls;
+    return answers;
   }
 
   private List<Link> linksTo(List<Address> asked) {
     return links.all().stream().filter(link -> asked.contains(link.place.exactly())).toList();
   }
 
-  /** Retires a build unless it is pinned or revoked. */
+  /** Retires a build unless it is pinned. A revoked build stays revoked. */
   public long retire(Hash fingerprint) throws IOException, InterruptedException {
     return retire(fingerprint, build -> "");
   }
@@ -243,29 +256,13 @@ public final class CacheAdmin implements AutoCloseable {
    * it returns or throws, it drops nothing that is saved afterwards.
    *
    * @param objections see {@link RetireAttempt}
-   * @throws RetireException if the build is pinned or revoked, there is an objection, or a member
-   *     is missing
+   * @throws RetireException if the build is pinned, there is an objection, or a member is missing
    */
   public long retire(Hash fingerprint, Function<NodeStatus.Build, String> objections)
       throws IOException, InterruptedException {
-    return retireUnless(
-        fingerprint,
-        /* isPurge= */ false,
-        build -> build.notes().revoked() ? "is revoked" : objections.apply(build));
-  }
-
-  /** Retires a build that is revoked, and so ends that without letting its code back in. */
-  public long purge(Hash fingerprint) throws IOException, InterruptedException {
-    return retireUnless(
-        fingerprint, /* isPurge= */ true, build -> build.notes().revoked() ? "" : "is not revoked");
-  }
-
-  private long retireUnless(
-      Hash fingerprint, boolean isPurge, Function<NodeStatus.Build, String> objections)
-      throws IOException, InterruptedException {
     checkMayChange();
     checkOneCluster();
-    return new Retirer(links, timeoutMs).retire(place(fingerprint), isPurge, objections);
+    return new Retirer(links, timeoutMs).retire(place(fingerprint), objections);
   }
 
   /** Throws unless the addresses lead to one cluster alone. Nothing is dropped without this. */
@@ -297,24 +294,26 @@ public final class CacheAdmin implements AutoCloseable {
   /** Saves the removal of a pin in the same way. Only the named cluster takes it. */
   public void unpin(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
     checkOneCluster();
-    saveInItsEpoch(build, build.notes().clear(Note.Kind.PIN, cluster));
+    saveInItsEpoch(build, build.notes().unpin(cluster));
   }
 
-  /** Saves that no instance may run the build's shared code, in the same way. */
+  /** Saves that no instance may ever run the build's shared code, whatever its epoch is by now. */
   public void revoke(NodeStatus.Build build) throws IOException, InterruptedException {
-    saveInItsEpoch(build, build.notes().set(Note.Kind.REVOKED));
+    Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
+    long deadlineNs = Clock.after(timeoutMs);
+    // A node of an earlier release takes it only in its epoch, and once it has pulled it.
+    for (Backoff backoff = new Backoff();
+        !courier.deliver(List.of(Revocation.NOTE), Math.max(build.epoch(), courier.epoch()));
+        Thread.sleep(backoff.nextMs())) {
+      checkTimeLeft(deadlineNs);
+    }
   }
 
-  /** Saves that they may again. Only the named cluster takes it. */
-  public void lift(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
-    saveInItsEpoch(build, build.notes().clear(Note.Kind.REVOKED, cluster));
-  }
-
-  private void saveInItsEpoch(NodeStatus.Build build, Note latch)
+  private void saveInItsEpoch(NodeStatus.Build build, Note pin)
       throws IOException, InterruptedException {
     Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
     // Also if it looks done: an earlier try may have reached only a minority.
-    for (Note note : BuildNotes.change(latch)) {
+    for (Note note : BuildNotes.change(pin)) {
       long deadlineNs = Clock.after(timeoutMs);
       for (Backoff backoff = new Backoff();
           !courier.deliver(List.of(note), build.epoch());

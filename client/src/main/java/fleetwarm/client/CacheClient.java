@@ -340,39 +340,15 @@ public final class CacheClient implements AutoCloseable {
     desk.warmth.tell(reason);
   }
 
-  /** Has a purge refuse all later publishes too, as it does for a client with a seeder's run. */
-  public void noteSeeder() {
-    desk.purges.noteSeeder();
-  }
-
   /** Tells {@code revoke} that this instance runs none of the code that it has received. */
   public void reportRevoked() {
     desk.warmth.noteDrop();
   }
 
-  /** How often the build has been purged, as far as the receiver was told. */
-  public PurgeCount purges() {
-    return desk.inbox.purges();
-  }
-
-  /** By which the nodes know this client, or 0 if it has asked none or has said goodbye. */
+  /** By which the nodes know this client, or 0 if it has asked none. */
   public long id() {
     Session open = session;
-    if (open == null) {
-      return desk.formerId;
-    }
-    return open.network.presence.hasSaidGoodbye() ? 0 : open.network.id;
-  }
-
-  /**
-   * For a process that will keep its shared code after {@link #close}. {@code revoke} then counts
-   * it as out of touch, and not as ended.
-   */
-  public void keepCodeAfterClose() {
-    Session open = session;
-    if (open != null) {
-      open.network.presence.runOn();
-    }
+    return open == null ? desk.formerId : open.network.id;
   }
 
   public Counters counters() {
@@ -460,7 +436,6 @@ public final class CacheClient implements AutoCloseable {
       }
       Session open = session;
       if (open != null) {
-        open.network.presence.end();
         open.follower.close();
         open.variants.close();
         open.publisher.flush(startNs, allowanceNs);
@@ -516,7 +491,6 @@ public final class CacheClient implements AutoCloseable {
     desk.outbox.shut(State.ABANDONED);
     Session open = session;
     if (open != null) {
-      open.network.presence.end();
       open.follower.close();
       open.publisher.finishUp();
       open.network.close();

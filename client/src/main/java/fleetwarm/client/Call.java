@@ -40,8 +40,6 @@ final class Call implements Runnable {
   /** However patient the owner is with a node that has the request. */
   private static final int CONNECT_MS = 3_000;
 
-  private static final int ABORT_CHECK_MS = 50;
-
   final Link link;
   final Request request;
   final long madeNs = System.nanoTime();
@@ -153,10 +151,6 @@ final class Call implements Runnable {
     return Objects.requireNonNull(answer);
   }
 
-  Connection answeredOn() {
-    return Objects.requireNonNull(connection);
-  }
-
   /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
   Frames frames() {
     return Objects.requireNonNull(frames);
@@ -212,18 +206,6 @@ final class Call implements Runnable {
     return sender;
   }
 
-  /** The count in its answer to a poll. A node that names no sender tells none. */
-  PurgeCount counted(Answer.Segments head) {
-    return Objects.requireNonNull(outgoing).sender() == null
-        ? PurgeCount.UNKNOWN
-        : counted(head.purges());
-  }
-
-  /** A count of purges from its answer. */
-  PurgeCount counted(long purges) {
-    return new PurgeCount(Objects.requireNonNull(sender).cluster(), purges);
-  }
-
   /** Takes a later frame, or one from a relay. The segment is valid until the next is read. */
   Segment openSegment(byte[] nonce, Frames from) {
     int length = from.length();
@@ -264,7 +246,7 @@ final class Call implements Runnable {
     boolean before = aborted;
     aborted = true;
     if (socket != null) {
-      link.network.presence.hangUp(socket);
+      socket.close();
     }
     return before;
   }
@@ -366,7 +348,6 @@ final class Call implements Runnable {
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
         link.answered(link.network.meters.nowNs() - sentNs);
-        link.network.presence.note(this, current);
         frames = new Frames(current);
         readAnswerUnlessLarge();
         return;
@@ -401,7 +382,7 @@ final class Call implements Runnable {
         if (connection == null && !send(kept)) {
           events.add(new Event(this, Kind.SILENT));
         }
-        awaitResponseUnlessAborted(kept);
+        kept.awaitResponse(deadlineNs);
         return kept;
       } catch (IOException closedMeanwhile) {
         closeConnection();
@@ -413,18 +394,6 @@ final class Call implements Runnable {
       fresh.awaitResponse(deadlineNs); // A few bytes of a large answer must not win the race.
     }
     return fresh;
-  }
-
-  /**
-   * An abort may leave a kept connection half open, and so not end the wait: see {@link Presence}.
-   */
-  private void awaitResponseUnlessAborted(Connection kept) throws IOException {
-    while (!kept.awaitResponse(Clock.earlier(Clock.after(ABORT_CHECK_MS), deadlineNs))
-        && !overdue()) {
-      if (isAborted()) {
-        throw new IOException("the call was given up");
-      }
-    }
   }
 
   private Connection connect() throws IOException {
@@ -501,11 +470,11 @@ final class Call implements Runnable {
 
   private synchronized Socket own(Socket next) throws IOException {
     if (socket != null && !socket.equals(next)) {
-      link.network.presence.hangUp(socket);
+      socket.close();
     }
     socket = next;
     if (aborted) {
-      link.network.presence.hangUp(next);
+      next.close();
       throw new IOException("the call was given up");
     }
     return next;
@@ -517,7 +486,7 @@ final class Call implements Runnable {
 
   private void closeConnection() {
     if (connection != null) {
-      link.network.presence.hangUp(connection.socket());
+      connection.socket().close();
       connection = null;
     }
   }

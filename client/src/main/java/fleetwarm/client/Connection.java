@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Heartbeat;
-import fleetwarm.protocol.Origin;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Sealer;
@@ -41,8 +40,6 @@ final class Connection {
   private int headLeft;
   private long bodyLeft;
   private int generation;
-  private @Nullable String origin;
-  private boolean isProxied;
 
   Connection(Socket socket) {
     this.socket = socket;
@@ -52,10 +49,8 @@ final class Connection {
 
   /** Blocks only if the body outgrows the socket's buffer; closing the socket ends that. */
   void post(Address address, String query, byte[] body) throws IOException {
-    origin = origin != null ? origin : socket.origin();
     String head =
         ("POST " + Request.PATH + query + " HTTP/1.1\r\nHost: " + address)
-            + ("\r\n" + Origin.HEADER + ": " + origin)
             + ("\r\nContent-Length: " + body.length + "\r\n\r\n");
     byte[] message = new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
     socket.write(message);
@@ -113,9 +108,6 @@ final class Connection {
         int told = (int) number(line.substring(GENERATION.length()));
         sender = told == generation ? sender : null;
         generation = told;
-      } else if (line.regionMatches(
-          true, 0, Origin.PROXIED_HEADER, 0, Origin.PROXIED_HEADER.length())) {
-        isProxied = true;
       }
     }
     return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
@@ -138,10 +130,6 @@ final class Connection {
       // The connection is still good.
     }
     return filled - offset;
-  }
-
-  boolean isProxied() {
-    return isProxied;
   }
 
   long bodyLeft() {

@@ -3,7 +3,6 @@ package fleetwarm.client;
 import static java.util.Objects.requireNonNull;
 
 import fleetwarm.protocol.Answer;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
@@ -46,8 +45,6 @@ final class Courier {
   private final Diagnosis diagnosis;
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
   private long epoch;
-  private PurgeCount told = PurgeCount.UNKNOWN;
-  private long purgedByNs;
   private long lackingInARow;
   private String whyCutOff = "";
 
@@ -64,18 +61,6 @@ final class Courier {
     return epoch;
   }
 
-  /** The purges that nodes have told of since the last call. */
-  PurgeCount takePurges() {
-    PurgeCount taken = told;
-    told = PurgeCount.UNKNOWN;
-    return taken;
-  }
-
-  /** After a {@link #report} that a majority answered, the latest time of the last purge. */
-  long purgedByNs() {
-    return purgedByNs;
-  }
-
   /** Why the last attempt did not reach a majority, or the empty string if it may have. */
   String whyCutOff() {
     return whyCutOff;
@@ -84,9 +69,6 @@ final class Courier {
   Outcome deliver(Parcel parcel) throws InterruptedException {
     PublishAttempt.State state = attempt(parcel);
     if (state == PublishAttempt.State.OTHER_EPOCH) {
-      if (!parcel.mayFollow(told)) {
-        return Outcome.FAILED;
-      }
       state = attempt(parcel);
     }
     if (state == PublishAttempt.State.SAVED) {
@@ -131,8 +113,6 @@ final class Courier {
       if (event.kind() == Call.Kind.ANSWERED
           && event.call().answer() instanceof Answer.Acknowledged ack) {
         diagnosis.heard(event.call().link, ack);
-        hear(event.call(), ack.epoch());
-        date(ack, highest);
         highest = Math.max(highest, ack.epoch());
         if (completesAMajority(ack.member(), heard)) {
           epoch = highest;
@@ -144,20 +124,6 @@ final class Courier {
     lookForOthers();
     tellOfMinority();
     return false;
-  }
-
-  private void hear(Call call, long itsEpoch) {
-    told = told.after(call.counted(Epochs.purgesBefore(itsEpoch)), /* isCurrent= */ false);
-  }
-
-  /** A node that has copied a purge from its peers dates it too late, so the earliest counts. */
-  private void date(Answer.Acknowledged ack, long highestEpoch) {
-    long more = Epochs.purgesBefore(ack.epoch()) - Epochs.purgesBefore(highestEpoch);
-    // A node that was rolled back tells no age, and can have purged nothing since.
-    long byNs = Clock.after(ack.purgeAgeMs() == 0 ? -Long.MAX_VALUE : -ack.purgeAgeMs());
-    if (more > 0 || (more == 0 && byNs - purgedByNs < 0)) {
-      purgedByNs = byNs;
-    }
   }
 
   /** The statuses of a majority, which between them show all that is saved; or else none. */
@@ -258,9 +224,6 @@ final class Courier {
 
   private PublishAttempt.State attemptOnce(Parcel parcel) throws InterruptedException {
     diagnosis.begin();
-    if (!parcel.mayFollow(told) || !parcel.mayGoTo(epoch)) {
-      epoch = 0; // A node that is past a purge then stores nothing, and tells its epoch.
-    }
     PublishAttempt attempt = new PublishAttempt(parcel.entries, parcel.chunks, links.size(), epoch);
     boolean bringsParts = lackingInARow >= LACKING_IN_A_ROW && lackingInARow % ASKS_ONE_IN != 0;
     Request first =
@@ -288,9 +251,6 @@ final class Courier {
         continue;
       }
       diagnosis.heard(call.link, call.answer());
-      if (call.answer() instanceof Answer.Published published) {
-        hear(call, published.receipt().epoch());
-      }
       if (call.answer() instanceof Answer.Refused refused
           && refused.reason() == Answer.Reason.NOT_READY) {
         // It may have been replaced, and its name lead elsewhere by now.

@@ -27,7 +27,6 @@ final class Desk {
   final Reports reports;
   final Announcer announcer;
   final Inbox inbox;
-  final Purges purges;
   final Audit audit;
 
   Desk(Receiver receiver, long budgetBytes) {
@@ -49,17 +48,18 @@ final class Desk {
     lends = receiver instanceof Keeper;
     outbox = new Outbox(meters, publisherId, budgetBytes);
     reports = new Reports();
-    purges = new Purges(outbox);
     announcer = new Announcer();
     audit = new Audit(announcer);
     inbox = new Inbox(receiver, publisherId, meters, announcer);
   }
 
-  /** Takes what an answer to a poll says of revocations and purges. */
-  void hear(Answer.Segments head, Call call) {
-    PurgeCount told = call.counted(head);
-    purges.learn(told, head.isCurrent());
-    inbox.hear(head, told, warmth);
+  /** Takes what an answer to a poll says of a revocation. */
+  void hear(Answer.Segments head) {
+    if (head.isRevoked() && !inbox.isRevoked()) {
+      warmth.awaitDrop();
+      inbox.revoke();
+      outbox.refuseAll("the build is revoked");
+    }
   }
 
   /** An eighth of the heap. */

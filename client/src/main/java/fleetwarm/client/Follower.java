@@ -73,10 +73,6 @@ final class Follower implements Runnable {
   private boolean justBooted;
   private boolean hasCaughtUp;
 
-  /** Whether it asks as if it had read nothing, since the receiver has dropped all that. */
-  private boolean startsOver;
-
-  private int era;
   private boolean movedForSpeed;
   private volatile boolean closed;
 
@@ -132,7 +128,6 @@ final class Follower implements Runnable {
   private int step() throws InterruptedException {
     followMembers();
     chooseWay();
-    era = inbox.era();
     long startNs = System.nanoTime();
     Call call;
     try {
@@ -166,9 +161,7 @@ final class Follower implements Runnable {
       call.abort(); // Closes the connection, unless the whole answer was read.
     }
     if (inbox.isRevoked()) {
-      // A partial pack may lack the revocation too.
-      boolean isLifted = !answer.isRevoked() && !answer.isPartial() && inbox.lift(era, desk.warmth);
-      return isLifted ? startOver() : heedRevocation();
+      return heedRevocation();
     }
     justBooted = position.length == 0;
     // Not before the first poll is over: it brings all that a stale pack lacked.
@@ -202,20 +195,12 @@ final class Follower implements Runnable {
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
   }
 
-  private int startOver() {
-    position = Cursor.START.position();
-    startsOver = true;
-    emptyAnswers = 0;
-    endSideFeed();
-    return 0;
-  }
-
   /**
    * Nodes may answer at once from now on, so it pauses. It hurries until it has told of its drop.
    */
   private int heedRevocation() {
     endSideFeed();
-    emptyAnswers = 0; // No long poll, as a lift may bring nothing that would end it.
+    emptyAnswers = 0; // No long poll, as a confirmation must be repeated.
     connected = true;
     failures = 0;
     backoff.reset();
@@ -314,7 +299,7 @@ final class Follower implements Runnable {
   }
 
   private Request request(int waitMs) {
-    Cursor cursor = new Cursor(startsOver ? 0 : reader.chain(), position);
+    Cursor cursor = new Cursor(reader.chain(), position);
     toldState = desk.warmth.state();
     return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs, toldState);
   }
@@ -323,10 +308,7 @@ final class Follower implements Runnable {
       throws IOException {
     Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
-    desk.hear(answer, call);
-    if (answer.isPartial() && answer.purges() < inbox.purges().count()) {
-      throw new IOException("the node has missed a purge");
-    }
+    desk.hear(answer);
     download.watchWith(watch);
     if (answerNs >= BUSY_ANSWER_NS || (position.length == 0 && answer.crowd() >= HERD)) {
       // Without a herd, a long wait was more likely an outage.
@@ -414,14 +396,13 @@ final class Follower implements Runnable {
   private void take(Segment segment) {
     Meters meters = network.meters;
     List<Received> entries = reader.read(segment, lends);
-    startsOver = false;
     inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     if (sideFeed != null) {
       sideFeed.deliverInTurn(entries);
       return;
     }
-    inbox.deliver(entries, era);
+    inbox.deliver(entries);
     if (!hasCaughtUp
         && meters.packBytes.get() + meters.feedBytes.get() > LARGE_PACK_BYTES
         && Clock.msSince(sinceNs) > LARGE_PACK_MS) {
@@ -430,7 +411,7 @@ final class Follower implements Runnable {
   }
 
   private void startSideFeed() {
-    sideFeed = new SideFeed(config, network, desk, sinceNs, era);
+    sideFeed = new SideFeed(config, network, desk, sinceNs);
     try {
       Threads.start("side-feed", sideFeed);
     } catch (OutOfMemoryError noThread) {

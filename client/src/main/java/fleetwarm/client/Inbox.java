@@ -1,6 +1,5 @@
 package fleetwarm.client;
 
-import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Received;
 import java.io.PrintWriter;
@@ -10,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Stands before the {@link Receiver}, keeps its promises, and outlives whatever it throws. Any
@@ -33,34 +31,19 @@ final class Inbox {
   private volatile boolean closed;
   private volatile boolean revoked;
 
-  /** Grows with each word of a revocation or a lift. What was asked for before is out of date. */
-  private final AtomicInteger era = new AtomicInteger();
-
-  private volatile PurgeCount purges;
-
   Inbox(Receiver receiver, long publisher, Meters meters, Announcer announcer) {
     this.receiver = receiver;
-    purges = receiver instanceof Keeper keeper ? keeper.knownPurges() : PurgeCount.UNKNOWN;
     this.publisher = publisher;
     this.meters = meters;
     this.announcer = announcer;
-  }
-
-  int era() {
-    return era.get();
   }
 
   boolean isRevoked() {
     return revoked;
   }
 
-  /** As the receiver has been told of them. */
-  PurgeCount purges() {
-    return purges;
-  }
-
-  synchronized void deliver(List<Received> entries, int askedInEra) {
-    if (revoked || askedInEra != era()) {
+  synchronized void deliver(List<Received> entries) {
+    if (revoked) {
       return;
     }
     List<Received> fresh = new ArrayList<>(entries.size());
@@ -122,43 +105,12 @@ final class Inbox {
     }
   }
 
-  /** Takes the head of an answer. A purge stands for the revocation that it has ended. */
-  synchronized void hear(Answer.Segments head, PurgeCount told, Warmth warmth) {
-    if (closed) {
-      return;
-    }
-    boolean isPurged = purges.isKnown() && told.exceeds(purges);
-    if (head.isRevoked() || isPurged) {
-      era.incrementAndGet();
-      if (!revoked) {
-        warmth.awaitDrop(true);
-      }
-      synchronized (seen) {
-        seen.clear();
-      }
-      if (isPurged && receiver instanceof Keeper keeper) {
-        keeper.purged();
-      }
-      revoked(true);
-    }
-    purges = purges.after(told, head.isCurrent());
-  }
-
-  /** Returns false if a revocation has been heard of since the answer was asked for. */
-  synchronized boolean lift(int askedInEra, Warmth warmth) {
-    boolean isCurrent = era.compareAndSet(askedInEra, askedInEra + 1);
-    if (isCurrent) {
-      warmth.awaitDrop(false);
-      revoked(false);
-    }
-    return isCurrent;
-  }
-
-  private void revoked(boolean isRevoked) {
-    if (isRevoked != revoked && !closed) {
-      revoked = isRevoked;
+  /** Delivers nothing from now on. */
+  synchronized void revoke() {
+    if (!revoked && !closed) {
+      revoked = true;
       try {
-        receiver.revoked(isRevoked);
+        receiver.revoked();
       } catch (Throwable thrown) {
         failed("Receiver.revoked", thrown);
       }

@@ -49,20 +49,6 @@ public final class JdkSockets extends Sockets {
     }
 
     @Override
-    public String origin() {
-      return socket.getLocalAddress().getHostAddress() + " " + socket.getLocalPort();
-    }
-
-    @Override
-    public void endOutput() {
-      try {
-        socket.shutdownOutput();
-      } catch (IOException notConnected) {
-        // Then there is nobody to tell.
-      }
-    }
-
-    @Override
     public void write(byte[] bytes) throws IOException {
       socket.getOutputStream().write(bytes);
     }
@@ -116,14 +102,6 @@ public final class JdkSockets extends Sockets {
       socket.receive(packet);
       return packet.getLength();
     }
-
-    @Override
-    public String origin() {
-      return socket.getLocalAddress().getHostAddress() + " " + socket.getLocalPort();
-    }
-
-    @Override
-    public void endOutput() {}
 
     @Override
     public boolean hasInput() {

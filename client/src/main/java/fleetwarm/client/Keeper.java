@@ -13,16 +13,8 @@ public interface Keeper extends Receiver {
   /** What the catalog may take there, if that is more than its usual share of the heap. */
   long budgetBytes();
 
-  /** For one that keeps code from an earlier client: that one's {@link CacheClient#purges}. */
-  default PurgeCount knownPurges() {
-    return PurgeCount.UNKNOWN;
-  }
-
   /** An earlier client's {@link CacheClient#id}, so that the nodes count one instance. */
   default long formerId() {
     return 0;
   }
-
-  /** The revocation that it has been told of, or is told of next, was ended by a purge. */
-  default void purged() {}
 }

@@ -184,7 +184,7 @@ final class Link implements Runnable {
 
   synchronized void closeIdle() {
     if (idle != null) {
-      network.presence.hangUp(idle.socket());
+      idle.socket().close();
       idle = null;
     }
   }

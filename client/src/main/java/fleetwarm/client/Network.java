@@ -19,7 +19,6 @@ final class Network {
   final Approach approach;
   final Bearings bearings;
   final Directory directory;
-  final Presence presence = new Presence(this);
 
   /** By which the nodes know this client, or 0 until it has one. */
   volatile long id;
@@ -122,12 +121,10 @@ final class Network {
   }
 
   void close() {
-    presence.end();
     closed = true;
     for (Link link : all) {
       link.close();
     }
-    presence.awaitEnd();
     resolver.close();
   }
 }

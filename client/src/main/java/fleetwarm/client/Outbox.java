@@ -23,7 +23,6 @@ final class Outbox {
   private final Schedule queue = new Schedule();
   private IdentityHashMap<Chunk, Integer> uses = new IdentityHashMap<>();
   private long added;
-  private long firstAddedNs;
   private long bytes;
   private long lastDueNs = System.nanoTime();
   private long overflowed;
@@ -65,7 +64,6 @@ final class Outbox {
       overflow(publication);
       return;
     }
-    firstAddedNs = added == 0 ? System.nanoTime() : firstAddedNs;
     publication.number = ++added;
     publication.charged = publication.chunks();
     publication.chargedUnencoded = publication.unencodedBytes();
@@ -113,10 +111,6 @@ final class Outbox {
 
   synchronized boolean wasUsed() {
     return added > 0;
-  }
-
-  synchronized boolean wasUsedBefore(long ns) {
-    return added > 0 && firstAddedNs - ns < 0;
   }
 
   boolean isShut() {
@@ -177,8 +171,8 @@ final class Outbox {
   }
 
   /** Refuses all that are queued, and if {@code isForGood} those to come too. */
-  synchronized void refuseAll(String why, boolean isForGood) {
-    refusesAs = isForGood ? why : refusesAs;
+  synchronized void refuseAll(String why) {
+    refusesAs = why;
     while (size() > 0) {
       refuse(queue.first(), why);
     }

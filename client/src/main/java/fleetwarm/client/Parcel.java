@@ -2,14 +2,12 @@ package fleetwarm.client;
 
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Entries to save in one attempt, with all their chunks. It belongs to one thread at a time. */
 final class Parcel {
@@ -25,9 +23,6 @@ final class Parcel {
   /** What an attempt may take beyond the usual. */
   long extraMs;
 
-  /** The purges that its code is younger than; null if it may follow any. */
-  @Nullable PurgeCount purges;
-
   private long bytes;
 
   static Parcel of(List<Note> notes, CacheClient.Config config) {
@@ -36,14 +31,6 @@ final class Parcel {
       parcel.add(note.entry(config.fingerprint(), config.cohort()), List.of(note.chunk()));
     }
     return parcel;
-  }
-
-  boolean mayFollow(PurgeCount told) {
-    return purges == null || !told.exceeds(purges);
-  }
-
-  boolean mayGoTo(long epoch) {
-    return purges == null || Epochs.purgesBefore(epoch) <= Math.max(purges.count(), 0);
   }
 
   /** Returns whether there was room, which there always is for the first. */

@@ -1,7 +1,6 @@
 package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
@@ -35,7 +34,6 @@ final class Publisher extends Thread {
   private final Reports reports;
   private final Announcer announcer;
   private final Borrowed borrowed;
-  private final Purges purges;
   private final Courier courier;
   private final Audit audit;
   private final Backoff backoff = new Backoff();
@@ -58,11 +56,7 @@ final class Publisher extends Thread {
     reports = desk.reports;
     announcer = desk.announcer;
     borrowed = desk.borrowed;
-    purges = desk.purges;
     audit = desk.audit;
-    if (config.run().turn() != 0) {
-      purges.noteSeeder();
-    }
     courier = new Courier(config, network, new Warnings());
   }
 
@@ -149,7 +143,7 @@ final class Publisher extends Thread {
     loansRetryNs = Clock.after(loansBackoff.nextMs());
     Guarantor known = guarantor;
     guarantor = known = known != null ? known : new Guarantor(config, network, borrowed, courier);
-    Parcel parcel = newParcel();
+    Parcel parcel = new Parcel();
     long before = borrowed.settled();
     boolean settled = known.settleBatch(parcel);
     if (borrowed.settled() > before) {
@@ -184,11 +178,7 @@ final class Publisher extends Thread {
 
   /** Returns false if the cache did not take it. */
   private boolean sendBatch() throws InterruptedException {
-    if (!datePurge()) {
-      pause(1);
-      return false;
-    }
-    Parcel parcel = newParcel();
+    Parcel parcel = new Parcel();
     List<Publication> batch = pack(parcel);
     if (batch.isEmpty()) {
       return true;
@@ -207,9 +197,6 @@ final class Publisher extends Thread {
       batchLimit = Math.min(2 * batchLimit, MAX_BATCH);
       Receipts.note(config.fingerprint(), batch);
       return true;
-    }
-    if (!parcel.mayFollow(learnPurges())) {
-      return sendBatch(); // With what the purge has left.
     }
     if (outcome == Courier.Outcome.FULL) {
       outbox.countRefusal(batch);
@@ -301,33 +288,7 @@ final class Publisher extends Thread {
     }
   }
 
-  private Parcel newParcel() {
-    learnPurges();
-    return purges.newParcel();
-  }
-
-  /** Returns what the courier had to tell. */
-  private PurgeCount learnPurges() {
-    PurgeCount told = courier.takePurges();
-    if (told.isKnown()) {
-      purges.learn(told, /* isCurrent= */ false);
-    }
-    return told;
-  }
-
-  /** Returns false while it is not known whether the outbox has code from before a purge. */
-  private boolean datePurge() throws InterruptedException {
-    learnPurges();
-    if (purges.lacksDate()
-        && courier.report(List.of())
-        && Epochs.purgesBefore(courier.epoch()) >= purges.known().count()) {
-      purges.learnDate(courier.purgedByNs());
-    }
-    return !purges.lacksDate();
-  }
-
   private void learnEpoch() {
-    learnPurges();
     audit.learnEpoch(courier.epoch());
   }
 

@@ -81,7 +81,6 @@ final class Race {
     Call winner = null;
     try {
       winner = awaitWinner(request, wanted);
-      winner.link.network.presence.stayWith(winner);
       return winner;
     } finally {
       for (Call call : calls) {

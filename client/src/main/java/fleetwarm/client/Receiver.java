@@ -41,12 +41,11 @@ public interface Receiver {
   default void reachable(boolean reachable) {}
 
   /**
-   * An operator has revoked the build's code, or has lifted that. Nothing is delivered in between.
-   * Stop running all that was received, and then call {@link CacheClient#reportRevoked}. After a
-   * lift the whole pack comes again. A client that has missed a revocation and its purge is told of
-   * both.
+   * An operator has revoked the build's code, for good. Nothing more is delivered or published.
+   * Stop running all that was received, and then call {@link CacheClient#reportRevoked}. Called at
+   * most once.
    */
-  default void revoked(boolean isRevoked) {}
+  default void revoked() {}
 
   /** The client could not get its configuration, and will do nothing. No other call follows. */
   default void unavailable(String why) {

@@ -38,7 +38,6 @@ public final class RetireAttempt {
 
   private final Hash fingerprint;
   private final long id;
-  private final boolean isPurge;
   private final Function<Build, String> objections;
   private final List<Retiring> heard = new ArrayList<>();
   private List<Retiring> holds = List.of();
@@ -54,13 +53,6 @@ public final class RetireAttempt {
    *     is seen to here.
    */
   public RetireAttempt(Hash fingerprint, long id, Function<Build, String> objections) {
-    this(fingerprint, id, false, objections);
-  }
-
-  /** The same, or an attempt to purge a revoked build. */
-  public RetireAttempt(
-      Hash fingerprint, long id, boolean isPurge, Function<Build, String> objections) {
-    this.isPurge = isPurge;
     this.fingerprint = fingerprint;
     this.id = id;
     this.objections = objections;
@@ -77,7 +69,7 @@ public final class RetireAttempt {
   private Retire request(Step asked) {
     long cluster = member == null ? 0 : member.cluster();
     List<Long> tokens = holds.stream().map(Retiring::token).distinct().toList();
-    return new Retire(asked, fingerprint, cluster, epoch, id, tokens, isPurge);
+    return new Retire(asked, fingerprint, cluster, epoch, id, tokens);
   }
 
   public State state() {

@@ -3,7 +3,6 @@ package fleetwarm.client;
 import fleetwarm.client.RetireAttempt.State;
 import fleetwarm.client.RetireException.Fate;
 import fleetwarm.protocol.Answer;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Request.Retire;
@@ -31,16 +30,15 @@ final class Retirer {
   }
 
   /** See {@link CacheAdmin#retire(Hash, Function)}. */
-  long retire(Hash fingerprint, boolean isPurge, Function<Build, String> objections)
+  long retire(Hash fingerprint, Function<Build, String> objections)
       throws RetireException, InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff(); ; Thread.sleep(backoff.nextMs())) {
       links.renew();
-      RetireAttempt attempt =
-          new RetireAttempt(fingerprint, Chance.RANDOM.nextLong(), isPurge, objections);
+      RetireAttempt attempt = new RetireAttempt(fingerprint, Chance.RANDOM.nextLong(), objections);
       run(attempt);
       if (attempt.state() == State.RETIRED) {
-        return Epochs.after(attempt.epoch(), isPurge);
+        return attempt.epoch() + 1;
       }
       release(attempt);
       if (attempt.state() == State.SPARED) {

@@ -77,7 +77,7 @@ final class RevocationWatch implements Runnable {
             fetcher.fetch(request, Answer.Segments.class, Clock.after(ANSWER_MS));
         answerNs = System.nanoTime() - startNs;
         if (!closed) {
-          desk.hear(head, fetcher.answered());
+          desk.hear(head);
         }
       } catch (Throwable anyFailure) {
         // The follower tells of a cache or a heap that is in trouble.

@@ -28,7 +28,6 @@ final class SideFeed implements Runnable {
   private final Meters meters;
   private final Inbox inbox;
   private final Desk desk;
-  private final int era;
   private final Links links;
   private final SegmentReader reader;
   private final Pace pace;
@@ -48,10 +47,9 @@ final class SideFeed implements Runnable {
   private volatile boolean closed;
 
   /** It asks for what the nodes have got since {@code sinceNs}. */
-  SideFeed(CacheClient.Config config, Network network, Desk desk, long sinceNs, int era) {
+  SideFeed(CacheClient.Config config, Network network, Desk desk, long sinceNs) {
     this.config = config;
     this.desk = desk;
-    this.era = era;
     this.meters = network.meters;
     this.inbox = desk.inbox;
     this.sinceNs = sinceNs;
@@ -69,7 +67,7 @@ final class SideFeed implements Runnable {
   void deliverInTurn(List<Received> entries) {
     turn.lock();
     try {
-      inbox.deliver(entries, era);
+      inbox.deliver(entries);
     } finally {
       turn.unlock();
     }
@@ -132,7 +130,7 @@ final class SideFeed implements Runnable {
   private void read(Call call) throws IOException {
     Download download = Download.ofAnyLength(call, pace);
     Answer.Segments answer = download.answer(Answer.Segments.class);
-    desk.hear(answer, call);
+    desk.hear(answer);
     for (byte[] nonce : answer.nonces()) {
       Segment segment = download.segment(nonce);
       meters.feedBytes.addAndGet(segment.bytes());

@@ -23,12 +23,6 @@ public interface Socket {
   /** Whether bytes have arrived over TCP that were not read yet. */
   boolean hasInput() throws IOException;
 
-  /** Once it is connected: its own address and port, with a space between. */
-  String origin() throws IOException;
-
-  /** Tells the node in order that nothing more comes. Any thread may call it. */
-  void endOutput();
-
   /**
    * Resets the connection, which makes the node drop what it was still going to send. The end of
    * the process does the same.

@@ -84,10 +84,9 @@ final class VariantFetcher implements Runnable {
   private void fetch(String routine) throws InterruptedException {
     Request request =
         new Request.FetchRoutine(config.fingerprint(), routine, config.cohort(), VARIANTS);
-    int era = inbox.era();
     try {
       Answer.Found found = fetcher.fetch(request, Answer.Found.class, Clock.after(Patience.MAX_MS));
-      inbox.deliver(found.toReceived(config.fingerprint(), reader), era);
+      inbox.deliver(found.toReceived(config.fingerprint(), reader));
       inbox.leave(reader.takeLeft());
     } catch (IOException nobodyAnswered) {
       // The routine is being compiled.

@@ -38,13 +38,12 @@ final class Warmth {
         && meters.received.get() + meters.left.get() + meters.saved.get() == 0;
   }
 
-  /** Takes the beginning or the end of a revocation. */
-  synchronized void awaitDrop(boolean awaits) {
-    awaitsDrop = awaits;
-    revoked = false;
+  /** Takes the news of the revocation. */
+  synchronized void awaitDrop() {
+    awaitsDrop = true;
   }
 
-  /** A drop that comes only after the lift says nothing, as code is coming again. */
+  /** A drop confirms nothing before that news, as more code may come. */
   synchronized void noteDrop() {
     revoked = awaitsDrop;
     byShare = "";

@@ -24,7 +24,7 @@ class SideFeedTest extends Fixture {
     CacheClient.Config config = new CacheClient.Config(addresses(nodes), key, BUILD, "");
     Desk desk = new Desk(recorder, Desk.standardBudget());
     Network network = new Network(config, new Resolver(), desk.meters);
-    SideFeed feed = new SideFeed(config, network, desk, startNs - 10_000_000_000L, 0);
+    SideFeed feed = new SideFeed(config, network, desk, startNs - 10_000_000_000L);
     try {
       Threads.start("side-feed", feed);
 

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import fleetwarm.client.CacheAdmin;
-import fleetwarm.protocol.Census;
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Publication.State;
+import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.net.ServerSocket;
@@ -16,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,49 +52,59 @@ class RevokingTest {
         .orElseThrow();
   }
 
-  private void lift() throws Exception {
-    long id = admin.census(cluster.addresses()).get(0).member().cluster();
-    admin.lift(build(), id);
-  }
-
   @Test
-  void revoke_aFollowerWaits_itHearsAndGetsWhatItMissedAfterTheLift() throws Exception {
+  void revoke_aFollowerWaits_itHearsAndPublishesNoMore() throws Exception {
     try (TestInstance follower = new TestInstance(cluster).awaitBoot();
         TestInstance other = new TestInstance(cluster.addresses(), cluster.key, OTHER_BUILD, "")) {
       admin.revoke(build());
       await("the revocation", () -> follower.isRevoked);
-      TestInstance.seed(cluster, "new", 1);
+      assertThat(follower.publish("new", 1, "new").await(30_000)).isEqualTo(State.REFUSED);
       assertThat(other.awaitBoot().isRevoked).isFalse();
-      assertThat(follower.routines()).doesNotContain("new0");
-
-      lift();
-      follower.awaitRoutine("new0");
-      assertThat(follower.isRevoked).isFalse();
     }
   }
 
   @Test
-  void reportRevoked_onlyAfterTheLift_isNotToldToTheNodes() throws Exception {
-    try (TestInstance follower = new TestInstance(cluster).awaitBoot()) {
-      admin.revoke(build());
-      await("the revocation", () -> follower.isRevoked);
-      lift();
-      await("the lift", () -> !follower.isRevoked);
-      follower.client.reportRevoked();
-      follower.client.reportWarm();
-      await(
-          "a warm instance",
-          () ->
-              admin.census(cluster.addresses()).stream()
-                  .flatMap(census -> census.groups().stream())
-                  .anyMatch(group -> group.state().equals(Census.WARM)));
-    }
-  }
-
-  @Test
-  void revoke_aSecondTime_endsALongPoll() throws Exception {
+  void publish_byAClientThatHasNotHeard_isRefusedByTheNodes() throws Exception {
     admin.revoke(build());
-    lift();
+    long entries = build().entries();
+    try (CacheClient deaf =
+        CacheClient.startWithoutReceiving(
+            new CacheClient.Config(cluster.addresses(), cluster.key, BUILD, ""))) {
+      await(
+          "every node to have it",
+          () -> confirmations().stream().allMatch(Confirmations::isRevoked));
+      assertThat(deaf.publish("new", 1, new byte[] {1}, List.of()).await(30_000))
+          .isEqualTo(State.REFUSED);
+    }
+    assertThat(build().entries()).isEqualTo(entries);
+  }
+
+  @Test
+  void confirmations_listOnlyInstancesThatHaveDroppedTheCodeAndStillRun() throws Exception {
+    try (TestInstance busy = new TestInstance(cluster).awaitBoot()) {
+      busy.client.reportRevoked(); // Too early to count.
+      try (TestInstance prompt = new TestInstance(cluster).awaitBoot()) {
+        admin.revoke(build());
+        await("the revocation", () -> busy.isRevoked && prompt.isRevoked);
+        prompt.client.reportRevoked();
+        await("a confirmation", () -> confirmed().equals(Set.of(prompt.client.id())));
+      }
+      await("its end", () -> confirmed().isEmpty());
+    }
+  }
+
+  private List<Confirmations> confirmations() throws InterruptedException {
+    return admin.confirmations(cluster.addresses(), BUILD, problem -> {});
+  }
+
+  private Set<Long> confirmed() throws InterruptedException {
+    return confirmations().stream()
+        .flatMap(node -> node.instances().stream())
+        .collect(Collectors.toSet());
+  }
+
+  @Test
+  void revoke_ofAQuietBuild_endsALongPoll() throws Exception {
     try (TestInstance follower = new TestInstance(cluster).awaitBoot()) {
       // The pack and the short polls come first.
       await("a long poll", () -> follower.client.counters().requests() >= 4);
@@ -129,27 +143,39 @@ class RevokingTest {
   }
 
   @Test
-  void retire_aRevokedBuild_onlyAsAPurge() throws Exception {
-    assertThatThrownBy(() -> admin.purge(BUILD)).hasMessageContaining("is not revoked");
+  void retire_aRevokedBuild_freesItsCodeAndKeepsItRevoked() throws Exception {
     admin.revoke(build());
-    assertThatThrownBy(() -> admin.retire(BUILD)).hasMessageContaining("is revoked");
+    admin.retire(BUILD);
+    admin.retire(BUILD);
+    assertThat(build().entries()).isZero();
     try (TestInstance fresh = new TestInstance(cluster)) {
       await("the revocation", () -> fresh.isRevoked);
-      admin.purge(BUILD);
-      assertThat(fresh.awaitBoot().received).isEmpty();
-      assertThat(fresh.isRevoked).isFalse();
     }
   }
 
   @Test
-  void lift_byAReaderOrRecordedInAnotherCluster_isRefused() throws Exception {
-    admin.revoke(build());
-    Duration brief = Duration.ofSeconds(1);
-    try (CacheAdmin reader = new CacheAdmin(cluster.addresses(), cluster.key.forReaders(), brief);
-        CacheAdmin stranger = new CacheAdmin(cluster.addresses(), cluster.key, brief)) {
-      assertThatThrownBy(() -> reader.lift(build(), 1)).hasMessageContaining("reader");
-      assertThatThrownBy(() -> stranger.lift(build(), 1)).hasMessageContaining("no majority");
-    }
+  void revoke_ofABuildThatWasRetiredSinceItWasSeen_holds() throws Exception {
+    Build seen = build();
+    admin.retire(BUILD);
+    admin.revoke(seen);
     assertThat(build().notes().revoked()).isTrue();
+  }
+
+  @Test
+  void revoke_leavesPinsToChange() throws Exception {
+    admin.revoke(build());
+    admin.pin(build());
+    assertThat(build().notes().pinned()).isTrue();
+    admin.unpin(build(), admin.census(cluster.addresses()).get(0).member().cluster());
+    assertThat(build().notes().pinned()).isFalse();
+  }
+
+  @Test
+  void revoke_byAReader_isRefused() throws Exception {
+    try (CacheAdmin reader =
+        new CacheAdmin(cluster.addresses(), cluster.key.forReaders(), Duration.ofSeconds(1))) {
+      assertThatThrownBy(() -> reader.revoke(build())).hasMessageContaining("reader");
+    }
+    assertThat(build().notes().revoked()).isFalse();
   }
 }

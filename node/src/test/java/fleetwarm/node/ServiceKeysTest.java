@@ -59,7 +59,7 @@ class ServiceKeysTest {
               new Request.Follow(build, "", Cursor.START, 0),
               new Request.FetchRoutine(build, "r", "", 1),
               new Request.FetchName(build, build),
-              new Request.TakeRoll(build),
+              new Request.ListConfirmations(build),
               new Request.Report(build, "", List.of()),
               new Request.Nearest(build, Traits.NONE),
               new Request.Bid(build, "", 1, Stance.WATCHING, 0),

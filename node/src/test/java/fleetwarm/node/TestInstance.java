@@ -92,8 +92,8 @@ public final class TestInstance implements Receiver, AutoCloseable {
   }
 
   @Override
-  public void revoked(boolean now) {
-    isRevoked = now;
+  public void revoked() {
+    isRevoked = true;
   }
 
   @Override

@@ -20,7 +20,7 @@ public sealed interface Answer
         Answer.Nearest,
         Answer.Casting,
         Census,
-        Roll,
+        Confirmations,
         Answer.Retiring,
         Seating,
         NodeStatus {
@@ -48,7 +48,7 @@ public sealed interface Answer
           case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
           case Casting.KIND -> Casting.read(in);
           case Census.KIND -> Census.read(in);
-          case Roll.KIND -> Roll.read(in);
+          case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
@@ -110,7 +110,7 @@ public sealed interface Answer
    * @param crowd about how many instances of the build and cohort follow at this node
    * @param isPartial whether this is of a pack that may lack saved entries
    * @param isRevoked whether the build is; then no segments follow, and the position stays
-   * @param purges how often the build has been purged. Code from before the last must not run.
+   * @param purges see {@link Epochs}. A client of revision 2 drops its code when this grows.
    */
   record Segments(
       byte[] position,
@@ -143,11 +143,6 @@ public sealed interface Answer
     /** What a follower at this cursor gets in place of any code. */
     public static Segments revoked(Cursor cursor) {
       return new Segments(cursor.position(), 1, 1, List.of(), false, true, 0);
-    }
-
-    /** False if its node may be behind the others. */
-    public boolean isCurrent() {
-      return !isPartial && !isRevoked;
     }
 
     public Segments after(long otherPurges) {
@@ -332,30 +327,22 @@ public sealed interface Answer
     }
   }
 
-  /**
-   * The report is taken, and the build is in this {@code epoch}.
-   *
-   * @param purgeAgeMs how long ago this node last purged the build; 0 if it never has
-   */
-  record Acknowledged(Member member, long epoch, long purgeAgeMs) implements Answer {
+  /** The report is taken, and the build is in this {@code epoch}. */
+  record Acknowledged(Member member, long epoch) implements Answer {
     static final int KIND = 5;
 
-    public Acknowledged(Member member, long epoch) {
-      this(member, epoch, 0);
-    }
-
     static Acknowledged read(ByteReader in) {
-      return new Acknowledged(
-          Member.read(in), in.unsigned(), in.remaining() > 0 ? in.natural() : 0);
+      Acknowledged ack = new Acknowledged(Member.read(in), in.unsigned());
+      if (in.remaining() > 0) {
+        in.natural(); // A node of revision 2 adds the age of the build's last purge.
+      }
+      return ack;
     }
 
     @Override
     public void write(ByteWriter out) {
       member.write(out.u8(KIND));
       out.unsigned(epoch);
-      if (purgeAgeMs > 0) {
-        out.unsigned(purgeAgeMs);
-      }
     }
   }
 }

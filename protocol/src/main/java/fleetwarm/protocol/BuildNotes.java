@@ -233,45 +233,38 @@ public record BuildNotes(List<Note> notes) {
 
   /** The note that leaves the build pinned. */
   public Note pin() {
-    return set(Note.Kind.PIN);
+    return new Note(Note.Kind.PIN, "", nextNumber() | 1);
   }
 
-  /** The note that leaves a latch set: the build pinned, or revoked. */
-  public Note set(Note.Kind latch) {
-    return new Note(latch, "", nextNumber(latch) | 1);
+  /** The note that leaves it unpinned. Only the named cluster takes it. */
+  public Note unpin(long cluster) {
+    long next = nextNumber();
+    return unpinning(cluster, next + next % 2);
   }
 
-  /** The note that leaves it clear. Only the named cluster takes it. */
-  public Note clear(Note.Kind latch, long cluster) {
-    long next = nextNumber(latch);
-    return clearing(latch, cluster, next + next % 2);
-  }
-
-  private long nextNumber(Note.Kind latch) {
-    return Math.max(highest(latch), highest(Note.Kind.TICKET)) + 1;
+  private long nextNumber() {
+    return Math.max(highest(Note.Kind.PIN), highest(Note.Kind.TICKET)) + 1;
   }
 
   /**
-   * The notes that set or clear a latch, to be saved one after the other. A majority has the number
+   * The notes that set or clear a pin, to be saved one after the other. A majority has the number
    * before any node has the change. So a later change outbids this one, even if this reaches only a
    * minority.
    */
-  public static List<Note> change(Note latch) {
-    return List.of(new Note(Note.Kind.TICKET, "", latch.number()), latch);
+  public static List<Note> change(Note pin) {
+    return List.of(new Note(Note.Kind.TICKET, "", pin.number()), pin);
   }
 
-  /**
-   * Numbers start again in a new cluster, where a recorded unpin or lift would outbid a setting.
-   */
+  /** Numbers start again in a new cluster, where a recorded unpin would outbid a pin. */
   public static boolean isUnpinElsewhere(Entry entry, long cluster) {
     long number = entry.label().hotness();
     return Note.isLatch(entry)
         && number % 2 == 0
-        && !entry.code().equals(clearing(Note.Kind.PIN, cluster, number).chunk().hash());
+        && !entry.code().equals(unpinning(cluster, number).chunk().hash());
   }
 
-  private static Note clearing(Note.Kind latch, long cluster, long number) {
-    return new Note(latch, Long.toHexString(cluster), number);
+  private static Note unpinning(long cluster, long number) {
+    return new Note(Note.Kind.PIN, Long.toHexString(cluster), number);
   }
 
   /** The text of the highest note of a kind, or the empty string. */

@@ -19,9 +19,6 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** It has heard that its build is revoked, and runs no shared code. */
   public static final String REVOKED = "revoked, and runs no shared code";
 
-  /** Its process is exiting, or has closed its client. */
-  public static final String ENDING = "ending";
-
   static final int KIND = 9;
 
   /** The state is empty for instances that name none. */

@@ -1,17 +1,17 @@
 package fleetwarm.protocol;
 
 /**
- * A build's epoch also counts its purges. So that count is stored, replicated and recovered as the
- * epoch is, and outlasts all the build's notes.
+ * A retire raises a build's epoch by one. A purge of an earlier release raised it to the next
+ * million, and that release's clients still need the count of those purges.
  */
 public final class Epochs {
   private static final long PER_PURGE = 1_000_000;
 
   private Epochs() {}
 
-  /** The epoch that a retire or a purge begins. */
-  public static long after(long epoch, boolean isPurge) {
-    return isPurge ? (purgesBefore(epoch) + 1) * PER_PURGE : epoch + 1;
+  /** The epoch that a purge begins. */
+  public static long afterAPurge(long epoch) {
+    return (purgesBefore(epoch) + 1) * PER_PURGE;
   }
 
   /** Whether a retire began this epoch, so that instances may still run the code of the last. */

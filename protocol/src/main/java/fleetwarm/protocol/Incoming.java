@@ -102,27 +102,12 @@ public final class Incoming {
 
   /** The start of the nonce, which a client of any release draws once. */
   public long caller() {
-    return callerOf(body);
+    return ByteBuffer.wrap(Sealer.nonce(body)).getLong();
   }
 
-  /** It grows with each request of that caller. */
-  public long number() {
-    return Sealer.number(body);
-  }
-
-  /** The {@link #caller} of a sealed request. */
-  public static long callerOf(byte[] frame) {
-    return ByteBuffer.wrap(Sealer.nonce(frame)).getLong();
-  }
-
-  /** False for clients of 5a990681 and earlier, which take a purge for a retire. */
-  public boolean knowsPurges() {
+  /** False for clients of 5a990681 and earlier. A KeyedCache of those confirms and keeps code. */
+  public boolean confirmsTruly() {
     return Sealer.revision(body) >= FIRST_REVISION_WITH_PURGES;
-  }
-
-  /** Whether the client has made no request before this one, to any node. */
-  public boolean isFirst() {
-    return Sealer.number(body) == 1;
   }
 
   /** Whether the client would take a status that is cut for a whole one. */
@@ -158,10 +143,8 @@ public final class Incoming {
 
   /** The answer without what the client's release could not read. */
   private Answer readable(Answer answer) {
-    if (knowsPurges()) {
+    if (Sealer.revision(body) >= FIRST_REVISION_WITH_PURGES) {
       return answer;
-    } else if (answer instanceof Answer.Acknowledged ack) {
-      return new Answer.Acknowledged(ack.member(), ack.epoch());
     } else if (isOfFirstRevision()) {
       return answer.forFirstRevision();
     } else if (answer instanceof NodeStatus status

@@ -40,7 +40,7 @@ public record Note(Kind kind, String text, long number) {
     PROGRAM,
     /** See {@link Run}. */
     RUN,
-    /** The build's code is revoked while the number is odd. */
+    /** The build's code is revoked if the number is odd; see {@link Revocation}. */
     REVOKED,
     /**
      * Only earlier releases write it: the build holds the AOT cache of another. The text is that
@@ -52,7 +52,7 @@ public record Note(Kind kind, String text, long number) {
      * large, so no pack has it and every quota counts. See {@link Request.Inherit}.
      */
     PROFILES,
-    /** Reserves its number for a latch, and changes none. See {@link BuildNotes#change}. */
+    /** Reserves its number for a pin, and changes none. See {@link BuildNotes#change}. */
     TICKET,
     /** The digest of the build's code, from its traits. Only a status has it. */
     CODE,
@@ -87,7 +87,7 @@ public record Note(Kind kind, String text, long number) {
       return this == PROGRAM || this == CODE || this == ORDER;
     }
 
-    /** Whether an operator sets and clears it; see {@link BuildNotes#change}. */
+    /** Whether an odd number sets it, and a higher even one clears it. */
     public boolean isLatch() {
       return this == PIN || this == REVOKED;
     }

@@ -40,7 +40,7 @@ public sealed interface Request {
               throw new MalformedException("this retire is of an earlier release; use the nodes'");
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
-          case TakeRoll.KIND -> new TakeRoll(Hash.read(in));
+          case ListConfirmations.KIND -> new ListConfirmations(Hash.read(in));
           case Bid.KIND -> Bid.read(in);
           case Members.KIND -> Members.read(in);
           case Inherit.KIND -> Inherit.read(in);
@@ -314,8 +314,8 @@ public sealed interface Request {
     }
   }
 
-  /** Answered by {@link Roll}, also by a node that is not ready. */
-  record TakeRoll(Hash fingerprint) implements OfBuild {
+  /** Answered by {@link Confirmations}, also by a node that is not ready. */
+  record ListConfirmations(Hash fingerprint) implements OfBuild {
     static final int KIND = 13;
 
     @Override
@@ -343,7 +343,7 @@ public sealed interface Request {
    * @param attempt a random id
    * @param tokens for a vote, those of all members' holds. A node draws its token anew for each
    *     hold, so a vote that was held up or recorded is good for nothing once that has ended.
-   * @param isPurge whether it also ends a revocation; see {@link Epochs}
+   * @param isPurge whether a tool of an earlier release asks to end a revocation, which is refused
    */
   record Retire(
       Step step,

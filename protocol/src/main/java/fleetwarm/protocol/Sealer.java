@@ -217,11 +217,6 @@ public final class Sealer {
     return frame[HEADER_BYTES - Long.BYTES] & 0xFF;
   }
 
-  /** How many frames its sender had sealed, with this one. */
-  static long number(byte[] frame) {
-    return ByteBuffer.wrap(frame).getLong(HEADER_BYTES - Long.BYTES) & (-1L >>> Byte.SIZE);
-  }
-
   private static byte[] gcmNonce(byte[] frame) {
     return Xaes.gcmNonce(frame, NONCE_AT);
   }

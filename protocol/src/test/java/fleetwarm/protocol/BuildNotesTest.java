@@ -13,13 +13,13 @@ class BuildNotesTest {
   void change_afterOneThatOnlyAMinorityHas_outbidsIt() {
     for (int seen = 0; seen < 4; seen++) {
       BuildNotes before = new BuildNotes(List.of(new Note(Note.Kind.PIN, "", seen)));
-      for (Note failed : List.of(before.pin(), before.clear(Note.Kind.PIN, 7))) {
+      for (Note failed : List.of(before.pin(), before.unpin(7))) {
         BuildNotes majority = with(before, BuildNotes.change(failed).get(0));
         BuildNotes all = with(majority, failed);
 
         assertThat(majority.pinned()).isEqualTo(before.pinned());
         assertThat(with(all, majority.pin()).pinned()).isTrue();
-        assertThat(with(all, majority.clear(Note.Kind.PIN, 7)).pinned()).isFalse();
+        assertThat(with(all, majority.unpin(7)).pinned()).isFalse();
       }
     }
   }

@@ -44,7 +44,7 @@ class DecoderFuzzTest {
             new Request.Nearest(BUILD, Traits.parse("heap\t2 GB\n")),
             new Request.Bid(BUILD, "mix", -7, Stance.RUNNING, 40),
             new Request.TakeCensus(),
-            new Request.TakeRoll(BUILD),
+            new Request.ListConfirmations(BUILD),
             new Request.Retire(Request.Retire.Step.HOLD, BUILD, 7, 3, -5, List.of(), true),
             new Request.Status(),
             new Request.Retire(Request.Retire.Step.VOTE, BUILD, 7, 3, -5, List.of(1L, 9L)))) {
@@ -60,13 +60,7 @@ class DecoderFuzzTest {
         List.of(
             Answer.Segments.revoked(Cursor.START),
             new Answer.Segments(new byte[] {1}, 1, 1, List.of()).after(2),
-            new Roll(
-                member,
-                true,
-                false,
-                List.of(
-                    new Roll.Instance(
-                        -3, Census.WARM, 40, Roll.Contact.LOST, true, "10.0.0.7", 9))),
+            new Confirmations(member, true, List.of(-3L, 9L)),
             new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS),
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),

@@ -3,7 +3,6 @@ package fleetwarm.sharing;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Keeper;
 import fleetwarm.client.Publication;
-import fleetwarm.client.PurgeCount;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Received;
@@ -23,11 +22,6 @@ public final class ClientTransport implements Transport {
   private volatile boolean closed;
   private volatile boolean revoked;
 
-  /** A revocation lasts until the runtime has dropped its code, however soon it is lifted. */
-  private volatile boolean owesDrop;
-
-  private volatile boolean wasPurged;
-  private volatile PurgeCount earlierPurges = PurgeCount.UNKNOWN;
   private volatile long formerId;
   private volatile boolean isHushed;
   private volatile boolean savesOnlyToExit;
@@ -92,48 +86,24 @@ public final class ClientTransport implements Transport {
 
   @Override
   public boolean isRevoked() {
-    return revoked || owesDrop;
+    return revoked;
   }
 
-  /** Whether the build has been purged since this transport first heard from the cache. */
-  public boolean wasPurged() {
-    return wasPurged;
-  }
-
-  /** For a runtime that keeps the code of a closed transport. Call it before {@link #start}. */
+  /**
+   * Takes over the id of this process's closed transport, and its news of a revocation. Call it
+   * before {@link #start}.
+   */
   public void succeed(ClientTransport earlier) {
-    earlierPurges = earlier.purges();
-    owesDrop = earlier.owesDrop;
-  }
-
-  /** Has the nodes take it for this process's closed transport. Call it before {@link #start}. */
-  public void countAs(ClientTransport earlier) {
     formerId = earlier.id();
-  }
-
-  /** See {@link CacheClient#keepCodeAfterClose}. It takes no heap. */
-  public synchronized void keepCodeAfterClose() {
-    if (client != null) {
-      client.keepCodeAfterClose();
-    }
+    revoked = earlier.revoked;
   }
 
   private synchronized long id() {
     return client == null ? formerId : client.id();
   }
 
-  private synchronized PurgeCount purges() {
-    return client == null ? earlierPurges : client.purges();
-  }
-
-  @Override
-  public void noteSeeder() {
-    client().noteSeeder();
-  }
-
   @Override
   public void reportRevoked() {
-    owesDrop = false;
     client().reportRevoked();
   }
 
@@ -284,18 +254,8 @@ public final class ClientTransport implements Transport {
     }
 
     @Override
-    public PurgeCount knownPurges() {
-      return earlierPurges;
-    }
-
-    @Override
     public long formerId() {
       return formerId;
-    }
-
-    @Override
-    public void purged() {
-      wasPurged = true;
     }
 
     @Override
@@ -343,19 +303,11 @@ public final class ClientTransport implements Transport {
     }
 
     @Override
-    public void revoked(boolean isRevoked) {
-      // The log may block, and a lift ends this transport, so the line goes between the two.
-      if (isRevoked) {
-        revoked = true;
-        owesDrop = true;
-      }
-      inbox.tick();
+    public void revoked() {
+      revoked = true;
+      inbox.tick(); // First, as the log may block.
       warn(
-          isRevoked
-              ? "the build's shared code is revoked, so all code is compiled here until 'fleetwarm revoke --lift'"
-              : "the build's shared code is no longer revoked");
-      revoked = isRevoked;
-      inbox.tick();
+          "the build's shared code is revoked, so all code is compiled here. To share again, deploy under a new --name.");
     }
 
     @Override

@@ -186,7 +186,7 @@ final class Gate<W> {
   void fill() {
     for (int next = 0; installed == null && next < candidates.size(); ) {
       Code code = candidates.get(next);
-      boolean isRevoked = code.isFromCache() && sharing.transport.isRevoked();
+      boolean isRevoked = code.isFromCache() && sharing.barsCachedCode();
       if (!isRevoked && check(code) && code.allHold()) {
         install(code);
       }

@@ -23,8 +23,8 @@ public interface Observer<W> {
   default void arrivedAtRest(int number, int grade) {}
 
   /**
-   * The build's code is revoked, and none goes in until that is lifted. Called after each answer of
-   * the cache meanwhile. A runtime with routines at rest must first want or discard those.
+   * The build's code is revoked or the {@link Sharing} is closed, and no cached code goes in again.
+   * It may be called many times. A runtime with routines at rest must first want or discard those.
    */
   default void revoked(Sharing<W> sharing) {
     sharing.dropRevokedCode();

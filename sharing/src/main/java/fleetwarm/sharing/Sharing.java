@@ -82,6 +82,7 @@ public final class Sharing<W> {
   /** Null until a seeder publishes. */
   private volatile @Nullable Spool spool;
 
+  private volatile boolean closed;
   private boolean hasPack;
   private boolean hasNewOffers;
 
@@ -418,13 +419,25 @@ public final class Sharing<W> {
     }
   }
 
-  /** Sends all drafts, turn or no turn, within the transport's deadlines. Any thread. */
+  /**
+   * Sends all drafts, turn or no turn, within the transport's deadlines. No revocation would be
+   * heard from now on, so it wakes the runtime, whose next {@link #work} discards all cached code.
+   * Any thread.
+   */
   public void close() {
     Spool known = spool;
     if (known != null && !crowd.isCacheAway()) {
       known.sendAll(System.nanoTime());
     }
     transport.close();
+    closed = true;
+    if (connected) {
+      inbox.tick();
+    }
+  }
+
+  boolean barsCachedCode() {
+    return closed || transport.isRevoked();
   }
 
   void addDue(Gate<W> gate) {
@@ -437,7 +450,7 @@ public final class Sharing<W> {
 
   private void hearCrowd(long nowNs) {
     int answer = inbox.takeCrowd();
-    if (transport.isRevoked()) {
+    if (barsCachedCode()) {
       observer.revoked(this);
     }
     boolean restarted = crowd.restartIfStalled(nowNs);

@@ -56,7 +56,6 @@ final class Spool {
     published = memory.newInts();
     saved = memory.newInts();
     batchNs = nowNs - GATHER_NS;
-    transport.noteSeeder();
   }
 
   synchronized boolean hasRoom() {

@@ -59,9 +59,6 @@ public interface Transport {
     return false;
   }
 
-  /** Says that this is a seeder, whose backlog must not follow a purge. */
-  default void noteSeeder() {}
-
   /** Tells {@code revoke} that no received code runs here any more. */
   default void reportRevoked() {}
 

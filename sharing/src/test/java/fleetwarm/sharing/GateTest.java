@@ -58,13 +58,18 @@ class GateTest {
     bench.tick();
     assertThat(running.runs).isEqualTo("none");
     assertThat(bench.hasReportedRevoked).isTrue();
+  }
 
-    // The lift may have come with a purge.
-    bench.isRevoked = false;
-    bench.tick();
-    assertThat(running.slot.fill() || waiting.slot.fill()).isFalse();
-    bench.deliver(entry("a", 4, FULL));
-    assertThat(running.runs).isEqualTo("4");
+  @Test
+  void close_takesCachedCodeOutAndLetsNoneIn() {
+    Bench.Routine running = bench.want("a");
+    bench.deliver(entry("a", 1, FULL), entry("b", 2, FULL));
+    assertThat(running.runs).isEqualTo("1");
+
+    bench.sharing.close();
+    assertThat(bench.want("b").runs).isEqualTo("none");
+    bench.work();
+    assertThat(running.runs).isEqualTo("none");
   }
 
   @Test

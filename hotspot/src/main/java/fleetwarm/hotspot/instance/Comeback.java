@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an instance's {@link Work} anew after the service's heap was full. The error may have cut
  * any change to its tables short, so none of them is used again. Installed code stays, and the next
- * client learns whether it was revoked meanwhile. It also starts it anew when a revocation is
- * lifted, and as a seeder's once the instance is chosen.
+ * client learns whether it was revoked meanwhile. It also starts it anew as a seeder's once the
+ * instance is chosen.
  */
 final class Comeback {
   /** Each wait is twice as long as the last, so a service that lives at its limit is left alone. */
@@ -63,9 +63,6 @@ final class Comeback {
           throw e;
         }
       }
-      if (started != null) {
-        started.keepCodeAfterClose();
-      }
       monitor.stopped();
       if (!instance.room.await(waitNs) || !clearAway(/* wasFull= */ true)) {
         return;
@@ -106,16 +103,11 @@ final class Comeback {
 
   private void work(Options options, Fingerprint build, @Nullable Volunteer volunteer)
       throws InterruptedException {
-    do {
-      ClientTransport transport = monitor.connect(options, build, instance.log);
-      Work work = new Work(instance, options, build, transport, memory, volunteer);
-      started = transport;
-      mayHaveCode = !options.seed;
-      work.run(monitor, limit);
-    } while (!instance.exiting
-        && !options.seed
-        && (volunteer == null || !volunteer.isChosen())
-        && clearAway(/* wasFull= */ false));
+    ClientTransport transport = monitor.connect(options, build, instance.log);
+    Work work = new Work(instance, options, build, transport, memory, volunteer);
+    started = transport;
+    mayHaveCode = !options.seed;
+    work.run(monitor, limit);
   }
 
   private boolean clearAway(boolean wasFull) {

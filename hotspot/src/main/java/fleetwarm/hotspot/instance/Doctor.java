@@ -125,7 +125,7 @@ final class Doctor {
     Optional<NodeStatus.Build> held = find(admin, fingerprint);
     long entries = held.isPresent() ? held.get().entries() : 0;
     if (held.isPresent() && held.get().notes().revoked()) {
-      refuse("its build is revoked", "Lift that with 'fleetwarm revoke --lift'");
+      refuse("its build is revoked", "Deploy it under a new --name");
     }
     if (entries > 0 && !options.seed) {
       end("Yes: the cache has " + entries + " entries for this JVM.", SHARES);

@@ -48,12 +48,10 @@ final class Monitor {
     made.saveOnlyToExit();
     seeding = options.seed;
     if (transport != null) {
-      made.countAs(transport);
+      made.succeed(transport);
     }
     if (seeding) {
       made.expectNoEntries();
-    } else if (transport != null) {
-      made.succeed(transport);
     }
     transport = made;
     earlierInstalls = installsIn(latest);

@@ -21,8 +21,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wires together the parts that share code, and runs them on the gate's thread until the exit,
- * until the instance is chosen to seed, or until a revocation is lifted.
+ * Wires together the parts that share code, and runs them on the gate's thread until the exit, or
+ * until the instance is chosen to seed.
  */
 final class Work implements Monitor.Source {
   private static final long REVOKED_PAUSE_NS = 500_000_000;
@@ -78,7 +78,7 @@ final class Work implements Monitor.Source {
   void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     try {
-      while (goesOn() && !isEndedByRevocation()) {
+      while (goesOn() && !transport.isRevoked()) {
         long pauseNs = role.work(System.nanoTime());
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
@@ -91,7 +91,7 @@ final class Work implements Monitor.Source {
         }
         pause(role.sharing().hasWork() ? 0 : pauseNs);
       }
-      if (goesOn() || (!instance.exiting && isEndedByRevocation())) {
+      if (!instance.exiting && transport.isRevoked()) {
         sitOutRevocation(monitor, explainer);
       }
       if (!instance.exiting) {
@@ -104,9 +104,6 @@ final class Work implements Monitor.Source {
       }
     } catch (OutOfMemoryError e) {
       limit.lift(); // Closing fails several times more.
-      if (!seeds) {
-        transport.keepCodeAfterClose();
-      }
       throw e;
     } finally {
       role.close();
@@ -130,32 +127,21 @@ final class Work implements Monitor.Source {
   }
 
   /**
-   * No operator knows which instances were chosen, so those must stop by themselves. A purge ends
-   * every seeder.
-   */
-  private boolean isEndedByRevocation() {
-    return (transport.isRevoked() && (!seeds || volunteer != null))
-        || (seeds && transport.wasPurged());
-  }
-
-  /**
-   * The role gets no more turns, so nothing that it remembers can bring code back. One that is
-   * chosen meanwhile waits for the lift too.
+   * The role gets no more turns until the exit, so nothing that it remembers can bring code back.
    */
   private void sitOutRevocation(Monitor monitor, Explainer explainer) {
     hasSatOut = true;
     role.close();
     SharedCode.dropAll();
-    if (seeds && volunteer != null) {
-      volunteer.quit();
-      instance.log.println(
-          "fleetwarm: this instance seeds no more, since its build is revoked. Restart it once that is lifted.");
-    } else if (seeds) {
-      standing.reach(Run.State.FAILED, "its build was purged while it ran");
-      instance.log.println(
-          "fleetwarm: this instance seeds no more, since its build was purged. Restart it to seed anew.");
+    if (seeds) {
+      instance.log.println("fleetwarm: this instance seeds no more, since its build is revoked");
+      if (volunteer != null) {
+        volunteer.quit();
+      } else {
+        standing.reach(Run.State.FAILED, "its build is revoked");
+      }
     }
-    while (!instance.exiting && transport.isRevoked()) {
+    while (!instance.exiting) {
       transport.reportRevoked();
       explainer.work(System.nanoTime());
       monitor.work(this, System.nanoTime());

@@ -22,7 +22,6 @@ final class Descriptor {
   static final int FLAGS = 0x80800;
 
   private static final int SHUT_RD = 0;
-  private static final int SHUT_WR = 1;
   private static final int SHUT_RDWR = 2;
   private static final int POLL_FD_BYTES = 8;
 
@@ -71,12 +70,6 @@ final class Descriptor {
   synchronized void checkOpen() throws IOException {
     if (closed) {
       throw new IOException("the socket is closed");
-    }
-  }
-
-  synchronized void endOutput() {
-    if (!closed) {
-      Linux.call(Linux.SHUTDOWN, number, SHUT_WR, 0);
     }
   }
 

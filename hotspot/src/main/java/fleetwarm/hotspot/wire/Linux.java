@@ -17,7 +17,6 @@ public final class Linux {
   static final int SHUTDOWN = 48;
   static final int BIND = 49;
   static final int LISTEN = 50;
-  static final int GETSOCKNAME = 51;
   static final int SETSOCKOPT = 54;
   static final int GETSOCKOPT = 55;
   static final int ACCEPT4 = 288;

@@ -48,13 +48,6 @@ final class SocketAddresses {
     return address;
   }
 
-  /** As {@link fleetwarm.client.Socket#origin} has it. */
-  static String inWords(byte[] address) {
-    return literal(address)
-        + " "
-        + ((address[PORT_AT] & 0xFF) << Byte.SIZE | (address[PORT_AT + 1] & 0xFF));
-  }
-
   static int family(byte[] address) {
     return address[0];
   }

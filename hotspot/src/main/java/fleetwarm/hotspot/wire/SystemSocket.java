@@ -121,28 +121,6 @@ final class SystemSocket implements Socket {
   }
 
   @Override
-  public String origin() throws IOException {
-    byte[] address = new byte[ADDRESS_BYTES];
-    Descriptor socket = enter();
-    try {
-      long size = socket.buffer + ADDRESS_BYTES;
-      UNSAFE.putInt(size, ADDRESS_BYTES);
-      Linux.check(Linux.call(Linux.GETSOCKNAME, socket.number, socket.buffer, size));
-      Raw.read(socket.buffer, address, 0, address.length);
-    } finally {
-      socket.leave();
-    }
-    return SocketAddresses.inWords(address);
-  }
-
-  @Override
-  public synchronized void endOutput() {
-    if (descriptor != null) {
-      descriptor.endOutput();
-    }
-  }
-
-  @Override
   public synchronized void close() {
     closed = true;
     if (descriptor != null) {

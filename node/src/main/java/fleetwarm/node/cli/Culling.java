@@ -75,6 +75,9 @@ final class Culling {
       if (isDryRun) {
         out.println("would retire " + title + ", which holds " + Units.size(chosen.bytes()));
       } else {
+        if (chosen.notes().revoked()) {
+          admin.revoke(chosen); // A revocation of an earlier release would not outlast the retire.
+        }
         long epoch = admin.retire(chosen.fingerprint(), now -> objection(chosen, now, cutoffMs));
         out.println("retired " + title + "; its epoch is now " + epoch);
       }
@@ -98,6 +101,8 @@ final class Culling {
   private static String objection(Build chosen, Build now, long cutoffMs) {
     if (now.epoch() != chosen.epoch()) {
       return "has been retired meanwhile";
+    } else if (now.notes().revoked() && !chosen.notes().revoked()) {
+      return "has been revoked meanwhile";
     } else if (!chosen.notes().names().containsAll(now.notes().names())) {
       return "has got another name meanwhile";
     }

@@ -28,8 +28,8 @@ import picocli.CommandLine.Spec;
       "       fleetwarm retire --cache HOST:PORT,... [--dry-run] [--unused-for DURATION] [--keep-last N]"
     },
     description = {
-      "Drop all entries of a build, to free the disk or to purge bad ones.",
-      "Every member of the cluster must be up. Instances of the build go on running. New ones, as in a rollback, start cold until it is seeded again. A build that is pinned ('fleetwarm pin') or revoked is never retired."
+      "Drop all entries of a build, to free the disk.",
+      "Every member of the cluster must be up. Instances of the build go on running. New ones, as in a rollback, start cold until it is seeded again. A build that is pinned ('fleetwarm pin') is never retired. A revoked one goes only if you name it, and stays revoked."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -104,9 +104,6 @@ final class RetireCommand implements Callable<Integer> {
     if (build.notes().pinned()) {
       throw new IllegalArgumentException(
           Survey.title(build) + " is pinned; see 'fleetwarm unpin --help'");
-    } else if (build.notes().revoked()) {
-      throw new IllegalArgumentException(
-          Survey.title(build) + " is revoked; 'fleetwarm revoke --lift --purge' retires it");
     }
     Survey.checkMeansAll(Objects.requireNonNull(wanted), build, "retire");
     return build;
@@ -122,7 +119,7 @@ final class RetireCommand implements Callable<Integer> {
     for (Build build : builds) {
       if (build.notes().pinned()) {
         command.getOut().println("kept " + Survey.title(build) + ", which is pinned");
-      } else if (build.notes().revoked()) {
+      } else if (build.notes().revoked() && build.entries() > 0) {
         command.getOut().println("kept " + Survey.title(build) + ", which is revoked");
       }
     }

@@ -244,7 +244,7 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
         .findAny()
         .ifPresent(status -> warnings.add("a node is " + status.state()));
     for (Build build : builds()) {
-      if (build.notes().revoked()) {
+      if (build.notes().revoked() && build.entries() > 0) {
         warnings.add(title(build) + " is revoked, so its instances compile for themselves");
       }
       long agoMs = System.currentTimeMillis() - 1_000 * build.notes().minorityAtS();

@@ -24,7 +24,6 @@ final class ClientReply implements Reply {
   private final Incoming incoming;
   private final boolean isRelayed;
   private final Responder responder;
-  private final String host;
   private final Metrics metrics;
   private final Metrics.Timer timer;
 
@@ -32,7 +31,6 @@ final class ClientReply implements Reply {
     this.isRelayed = isRelayed;
     this.incoming = incoming;
     this.responder = responder;
-    host = responder.host();
     this.metrics = metrics;
     timer = metrics.start(incoming.request());
   }
@@ -53,33 +51,8 @@ final class ClientReply implements Reply {
   }
 
   @Override
-  public boolean knowsPurges() {
-    return incoming.knowsPurges();
-  }
-
-  @Override
-  public boolean isFirst() {
-    return incoming.isFirst();
-  }
-
-  @Override
-  public boolean hasTimedOut() {
-    return responder.hasTimedOut();
-  }
-
-  @Override
-  public long number() {
-    return incoming.number();
-  }
-
-  @Override
-  public String host() {
-    return host;
-  }
-
-  @Override
-  public boolean wasReset() {
-    return responder.wasReset();
+  public boolean confirmsTruly() {
+    return incoming.confirmsTruly();
   }
 
   @Override

@@ -9,10 +9,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Heartbeat;
-import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
-import fleetwarm.protocol.Origin;
 import fleetwarm.protocol.Roster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -33,14 +31,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one request at a time within the limits, and writes its answer. */
@@ -48,14 +43,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private static final byte[] EMPTY = new byte[0];
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final String BYTES = "application/octet-stream";
-  private static final Pattern ORIGIN =
-      Pattern.compile("([0-9a-f.:]{2,45})(?:%\\S*)? ([0-9]{1,5})");
   private static final ByteBuf HEARTBEAT =
       Unpooled.unreleasableBuffer(
           Unpooled.directBuffer().writeBytes(Heartbeat.RESPONSE.getBytes(UTF_8)));
-
-  /** Only its words tell a reset from a timeout or a lost route. Unknown words prove no end. */
-  private static final Pattern RESET = Pattern.compile("Connection reset|Broken pipe");
 
   /** A refusal or a receipt needs no room, as the limit on connections bounds them all. */
   private static final int TINY_ANSWER_BYTES = 256;
@@ -77,14 +67,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private boolean answering;
   private boolean closing;
   private boolean hasShownKey;
-  private long lastCaller;
-  private String origin = "";
-  private String host = "";
-  private boolean isDirect;
-  private volatile boolean wasReset;
-
-  /** Whether it is a proxy's, whose silence says nothing of any one client. */
-  private volatile boolean isShared;
 
   // Guarded by this.
   private @Nullable AtomicInteger countedIn;
@@ -158,25 +140,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       refuse(REQUEST_ENTITY_TOO_LARGE, "a body may have " + Limits.FRAME_BYTES + " bytes at most");
     } else {
       head = request;
-      noteOrigin(request.headers().get(Origin.HEADER, ""));
       announced = (int) length;
       received = 0;
       deadline.expectBody(announced);
       if (hasShownKey) {
         deadline.followBody(() -> received);
       }
-    }
-  }
-
-  /** Ports tell, since a mere translation of addresses mostly keeps them, and passes resets on. */
-  private void noteOrigin(String told) {
-    if (!told.equals(origin)) {
-      origin = told;
-      Matcher parts = ORIGIN.matcher(told);
-      host = parts.matches() ? parts.group(1) : "";
-      InetSocketAddress seen = socket.remoteAddress();
-      isDirect =
-          !host.isEmpty() && seen != null && Integer.parseInt(parts.group(2)) == seen.getPort();
     }
   }
 
@@ -205,11 +174,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void noteKey(byte[] frame) {
-    long caller = Incoming.callerOf(frame);
-    if (lastCaller != 0 && caller != lastCaller) {
-      isShared = true;
-    }
-    lastCaller = caller;
     hasShownKey = hasShownKey || admission.spare(socket, frame);
   }
 
@@ -243,21 +207,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   @Override
   public boolean isAbandoned() {
     return !socket.isOpen();
-  }
-
-  @Override
-  public boolean hasTimedOut() {
-    return deadline.hasTimedOut() && !isShared;
-  }
-
-  @Override
-  public String host() {
-    return host;
-  }
-
-  @Override
-  public boolean wasReset() {
-    return wasReset;
   }
 
   @Override
@@ -324,9 +273,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       Roster roster = routes.sender.get().roster();
       response.headers().setInt(Member.SIZE_HEADER, roster.size());
       response.headers().setInt(Roster.GENERATION_HEADER, roster.generation());
-      if (!host.isEmpty() && !isDirect) {
-        response.headers().setInt(Origin.PROXIED_HEADER, 1);
-      }
     }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
@@ -379,9 +325,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void fail(Throwable cause) {
-    if (isDirect && cause instanceof IOException && RESET.matcher("" + cause.getMessage()).find()) {
-      wasReset = true;
-    }
     room.release();
     var unused = socket.close();
     if (!(cause instanceof IOException)) {

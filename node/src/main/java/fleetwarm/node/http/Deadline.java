@@ -31,8 +31,6 @@ final class Deadline extends ChannelInboundHandlerAdapter {
   private @Nullable LongSupplier moved;
   private long movedBefore;
   private long renewalMs;
-  private boolean lingers;
-  private volatile boolean hasTimedOut;
 
   Deadline(Channel channel) {
     this.channel = channel;
@@ -96,13 +94,7 @@ final class Deadline extends ChannelInboundHandlerAdapter {
   /** Closing at once, with input unread, would reset the connection and destroy the refusal. */
   void linger() {
     idle = false;
-    lingers = true;
     allow(LINGER_MS);
-  }
-
-  /** Whether it has closed a connection whose client was silent. Any thread may ask. */
-  boolean hasTimedOut() {
-    return hasTimedOut;
   }
 
   /** Sets the timer anew only if it would be late, so most requests leave it alone. */
@@ -140,7 +132,6 @@ final class Deadline extends ChannelInboundHandlerAdapter {
       deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(renewalMs);
       arm();
     } else {
-      hasTimedOut = !lingers;
       var unused = channel.close();
     }
   }

@@ -28,15 +28,6 @@ interface Responder {
 
   boolean isAbandoned();
 
-  /** See {@link fleetwarm.node.serve.Reply#hasTimedOut}. */
-  boolean hasTimedOut();
-
-  /** Of the request that has just come. See {@link fleetwarm.node.serve.Reply#host}. */
-  String host();
-
-  /** See {@link fleetwarm.node.serve.Reply#wasReset}. */
-  boolean wasReset();
-
   /** See {@link fleetwarm.node.serve.Reply#countIn}. */
   void countIn(AtomicInteger open);
 

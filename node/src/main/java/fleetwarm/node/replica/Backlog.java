@@ -2,6 +2,7 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.replica.PeerMessage.LogPage;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.LastingRevocations;
 import fleetwarm.node.store.LogRecord;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
@@ -180,7 +181,7 @@ final class Backlog {
 
   private boolean lacks(Wanted wanted) {
     if (!store.isCurrent(wanted.build())) {
-      LateRevocations.passOver(wanted.build(), wanted.name(), store);
+      LastingRevocations.passOver(wanted.build().fingerprint(), wanted.name(), store);
       return false;
     }
     return !store.hasEntry(wanted.build(), wanted.name());

@@ -1,6 +1,7 @@
 package fleetwarm.node.replica;
 
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.LastingRevocations;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -14,6 +15,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Request.Members.Move;
+import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Seating;
 import fleetwarm.protocol.Sender;
@@ -43,7 +45,6 @@ public final class Replica {
   private final Pulse pulse;
   private final Intake intake;
   private final Retirements retirements;
-  private final LateRevocations lateRevocations;
   private final BallotBox ballots;
   private Roster roster;
   private volatile Sender sender;
@@ -65,8 +66,6 @@ public final class Replica {
     barriers = new Barriers(self, rounds, host);
     pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
-    lateRevocations = new LateRevocations(self.stakes(), store);
-    store.keepAcrossEpochs(lateRevocations::outlasting);
     retirements = new Retirements(self, store, rounds, host);
     ballots = new BallotBox(store);
     roster = self.members().roster();
@@ -208,14 +207,29 @@ public final class Replica {
     } else if (publish.entries().stream().anyMatch(this::isForeignUnpin)) {
       reply.accept(
           new Refused(Reason.INVALID, "this unpin is of another cluster, or an earlier release"));
-    } else if (retirements.holds(publish.fingerprint()) && !lateRevocations.admit(publish)) {
+    } else if (Revocation.isAllOf(publish)) {
+      revoke(publish, reply);
+    } else if (retirements.holds(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
       store.recheck(); // It may have all the entries already.
-      boolean isLate = retirements.holds(publish.fingerprint());
-      intake.publish(
-          isLate ? LateRevocations.flagged(publish) : publish, this::receipt, whileServing(reply));
+      intake.publish(publish, this::receipt, whileServing(reply));
     }
+  }
+
+  /** A revocation outlasts every epoch, so neither a retire's votes nor another epoch refuse it. */
+  private void revoke(Request.Publish asked, Consumer<Answer> reply) {
+    long epoch = store.build(asked.fingerprint()).id().epoch();
+    store.recheck();
+    intake.publish(
+        new Request.Publish(asked.fingerprint(), epoch, asked.entries(), asked.chunks()),
+        stored -> receipt(asked.epoch()),
+        whileServing(reply));
+  }
+
+  /** Whether the build has its {@link Revocation}, and so stays revoked through a retire. */
+  public boolean isRevokedForGood(Hash fingerprint) {
+    return LastingRevocations.isIn(store.build(fingerprint).id(), store);
   }
 
   /**

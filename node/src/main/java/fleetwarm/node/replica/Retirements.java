@@ -77,8 +77,7 @@ final class Retirements {
   long take(Retire retire) {
     long attempt = retire.attempt();
     Stake hold =
-        new Stake(
-            new BuildId(retire.fingerprint(), retire.epoch()), attempt, false, retire.isPurge());
+        new Stake(new BuildId(retire.fingerprint(), retire.epoch()), attempt, false, false);
     Stake stake = stakes.of(attempt);
     if (retire.cluster() == self.members().roster().idIn(self.identity().cluster())) {
       if (retire.step() == Step.HOLD && stake == null && !ended.contains(attempt)) {

@@ -10,6 +10,7 @@ import fleetwarm.protocol.Epochs;
  * that build.
  *
  * @param isVote whether it is a vote, and not just a hold that may become one
+ * @param isPurge only in a stake that an earlier release took, whose vote may still be counted
  */
 public record Stake(BuildId build, long attempt, boolean isVote, boolean isPurge) {
   private static final int VOTE = 1;
@@ -25,7 +26,8 @@ public record Stake(BuildId build, long attempt, boolean isVote, boolean isPurge
 
   /** What the build becomes once all have voted. */
   BuildId next() {
-    return new BuildId(build.fingerprint(), Epochs.after(build.epoch(), isPurge));
+    long epoch = isPurge ? Epochs.afterAPurge(build.epoch()) : build.epoch() + 1;
+    return new BuildId(build.fingerprint(), epoch);
   }
 
   static Stake read(ByteReader in) {

@@ -12,6 +12,7 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Run;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ final class NoteCheck {
 
   /** Throws {@link MalformedException}. The store must not change until it takes the publish. */
   static void check(Request.Publish publish, Store store) {
+    if (Revocation.isAllOf(publish)) {
+      return;
+    }
     List<Entry> notes = publish.entries().stream().filter(Note::isNote).toList();
     if (notes.size() > MOST_IN_A_PUBLISH) {
       throw new MalformedException("a publish may have " + MOST_IN_A_PUBLISH + " notes at most");
@@ -58,16 +62,24 @@ final class NoteCheck {
         kind,
         "has neither parts nor a publisher");
     if (Latches.isNumbered(kind)) {
+      // A tool of an earlier release lifts with an even number, for which it first takes a ticket.
+      if ((kind == Note.Kind.REVOKED && label.hotness() % 2 == 0)
+          || (kind == Note.Kind.TICKET
+              && label.hotness() > Revocation.NUMBER
+              && Latches.highest(shelf, build, Note.Kind.REVOKED) == Revocation.NUMBER)) {
+        throw new MalformedException(Revocation.IS_FINAL);
+      }
       long known =
           Stream.of(Note.Kind.values())
               .filter(Latches::isNumbered)
               .mapToLong(each -> Latches.highest(shelf, build, each))
+              .filter(number -> number != Revocation.NUMBER)
               .max()
               .orElse(0);
-      long most = Math.min(known + LONGEST_STEP, Latches.LIMIT);
+      long most = Math.min(known + LONGEST_STEP, Revocation.NUMBER - 1);
       require(label.hotness() <= most, kind, "has a number of at most " + most + " in this build");
       require(label.cohort().isEmpty(), kind, "has no cohort");
-      // The replica checks the text of a note that clears a latch.
+      // The replica checks the text of a note that clears a pin.
       boolean clears = kind.isLatch() && label.hotness() % 2 == 0;
       require(clears || entry.code().equals(Chunk.of(new byte[0]).hash()), kind, "has no text");
     }

@@ -19,34 +19,9 @@ public interface Reply {
     return false;
   }
 
-  /** See {@link fleetwarm.protocol.Incoming#knowsPurges}. */
-  default boolean knowsPurges() {
+  /** See {@link fleetwarm.protocol.Incoming#confirmsTruly}. */
+  default boolean confirmsTruly() {
     return true;
-  }
-
-  /** See {@link fleetwarm.protocol.Incoming#isFirst}. */
-  default boolean isFirst() {
-    return false;
-  }
-
-  /** Whether it is abandoned only because the node has given up on a silent client. */
-  default boolean hasTimedOut() {
-    return false;
-  }
-
-  /** See {@link fleetwarm.protocol.Incoming#number}. */
-  default long number() {
-    return 0;
-  }
-
-  /** The client's own address, or empty if it names none. */
-  default String host() {
-    return "";
-  }
-
-  /** Whether the client's own system has reset the connection, as at its end or move. */
-  default boolean wasReset() {
-    return false;
   }
 
   /** Whether the client has a key that cannot publish. */

@@ -73,7 +73,10 @@ final class Revocations {
     return Onlooker.isMarked(follow.cohort()) ? reply : new Guarded(follow, reply);
   }
 
-  /** Refuses a fetch of a revoked build. Only a complete view can rule out a lift. */
+  /**
+   * Refuses a fetch of a revoked build. Only a complete view can rule out an earlier release's
+   * lift.
+   */
   Function<View, Answer> guard(Hash fingerprint, Function<View, Answer> fetch) {
     return view -> {
       BuildId build = shelf.build(fingerprint).id();
@@ -99,7 +102,7 @@ final class Revocations {
       this.reply = reply;
     }
 
-    /** Any other refusal may be of a node that is behind, and has missed a lift. */
+    /** Any other refusal may be of a node that is behind, and lacks an earlier release's lift. */
     @Override
     public void answer(Answer answer) {
       boolean isCurrent =
@@ -114,7 +117,9 @@ final class Revocations {
       sendOf(shelf.build(follow.fingerprint()).id(), head, stretch);
     }
 
-    /** A purge takes the revocation with it, so the next epoch says nothing of this code. */
+    /**
+     * An earlier release's purge ends a revocation, so the next epoch says nothing of this code.
+     */
     @Override
     public void sendOf(BuildId build, Answer.Segments head, Stretch stretch) {
       State state = stateOf(build);

@@ -8,13 +8,12 @@ import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.replica.View;
-import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
-import fleetwarm.protocol.Epochs;
+import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
@@ -22,6 +21,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
@@ -39,7 +39,6 @@ public final class Service {
   public static final long BEAT_MS = Channels.BEAT_MS;
 
   private static final int BEATS_PER_SECOND = 10;
-  private static final int BEATS_PER_DATING = 600 * BEATS_PER_SECOND;
   private static final int MAX_FETCHES = 4_096;
   private static final int FEW_ENTRIES = 8;
   private static final int MAX_READINGS = 16_384;
@@ -60,9 +59,7 @@ public final class Service {
   private final Revocations revocations;
   private final Elections elections;
   private final Forebears forebears;
-  private final Sightings sightings;
-  private final PurgeDates purgeDates;
-  private final OldPublishers oldPublishers = new OldPublishers();
+  private final ConfirmationBook confirmations = new ConfirmationBook();
   private final Readings readings;
   private final Readings hints;
   private final Readings scrapes;
@@ -81,8 +78,6 @@ public final class Service {
     channels = new Channels(shop);
     usage = new Usage(shop, wallClock);
     stamps = new Stamps(wallClock);
-    sightings = new Sightings(shop.nowMs());
-    purgeDates = new PurgeDates(shop, Odometer.thisBoot());
     notes = new NoteReader(shop.shelf());
     shop.replica()
         .withStore(
@@ -110,13 +105,10 @@ public final class Service {
     if (++beats % BEATS_PER_SECOND == 0) {
       noteFollowers();
       usage.save();
-      sightings.forgetThoseGone(shop.nowMs());
+      confirmations.forgetOld(shop.nowMs());
       channels.tallies.tend();
       channels.freeDisk();
       logFullness();
-    }
-    if (beats % BEATS_PER_DATING == 0) {
-      purgeDates.save();
     }
   }
 
@@ -154,8 +146,8 @@ public final class Service {
                 .filter(group -> reply.scope().admits(group.fingerprint()))
                 .toList();
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
-      } else if (request instanceof Request.TakeRoll asked) {
-        takeRoll(asked.fingerprint(), reply);
+      } else if (request instanceof Request.ListConfirmations asked) {
+        listConfirmations(asked.fingerprint(), reply);
       } else if (request instanceof Request.Retire retire) {
         noteFollowers();
         shop.replica().withReplica(replica -> retire(retire, replica, reply));
@@ -163,7 +155,6 @@ public final class Service {
         members(members, reply);
       } else {
         noteUse(request, reply);
-        noteOldStart(request, reply);
         if (now.serves()) {
           dispatch(request, reply);
         } else {
@@ -175,13 +166,16 @@ public final class Service {
     }
   }
 
-  private void takeRoll(Hash build, Reply reply) {
+  private void listConfirmations(Hash build, Reply reply) {
     shop.replica()
         .withReplica(
             replica -> {
               Member member = replica.member();
               readings.answer(
-                  reply, () -> sightings.roll(member, build, revocations.has(build), shop.nowMs()));
+                  reply,
+                  () ->
+                      new Confirmations(
+                          member, revocations.has(build), confirmations.of(build, shop.nowMs())));
             });
   }
 
@@ -189,11 +183,14 @@ public final class Service {
   private void retire(Request.Retire retire, Replica replica, Reply reply) {
     boolean advances =
         retire.step() == Request.Retire.Step.HOLD || retire.step() == Request.Retire.Step.VOTE;
-    if (advances && !retire.isPurge() && revocations.has(retire.fingerprint())) {
+    Hash build = retire.fingerprint();
+    if (retire.isPurge()) {
+      reply.answer(new Refused(Reason.INVALID, Revocation.IS_FINAL));
+    } else if (advances && revocations.has(build) && !replica.isRevokedForGood(build)) {
       reply.answer(
           new Refused(
               Reason.INVALID,
-              "the build is revoked; only 'revoke --lift --purge' of the nodes' release retires it"));
+              "a retire would end this revocation of an earlier release; run the nodes' 'retire'"));
     } else {
       replica.retire(retire, this::status, reply::answer);
     }
@@ -223,24 +220,12 @@ public final class Service {
       usage.touch(publish.fingerprint(), cohortOf(publish));
     } else if (request instanceof Request.Follow follow && !Onlooker.isMarked(follow.cohort())) {
       usage.touch(follow.fingerprint(), follow.cohort());
-      sightings.note(follow, reply, shop.nowMs());
+      if (follow.state().equals(Census.REVOKED) && reply.confirmsTruly()) {
+        confirmations.note(follow.fingerprint(), reply.caller(), shop.nowMs());
+      }
     } else if (request instanceof Request.FetchRoutine fetch
         && !Onlooker.isMarked(fetch.cohort())) {
       usage.touch(fetch.fingerprint(), fetch.cohort());
-    }
-  }
-
-  private void noteOldStart(Request request, Reply reply) {
-    if (!reply.knowsPurges()
-        && !reply.isReader()
-        && request instanceof Request.OfBuild asked
-        && (reply.isFirst()
-            || (asked instanceof Request.Follow follow && follow.cursor().isStart()))) {
-      BuildId build = shop.shelf().build(asked.fingerprint()).id();
-      if (oldPublishers.noteStart(build, reply.caller())) {
-        Request.Publish pass = OldPublishers.passOf(build, reply.caller());
-        shop.replica().withReplica(replica -> replica.publish(pass, answer -> {}));
-      }
     }
   }
 
@@ -329,16 +314,21 @@ public final class Service {
               Request.Publish stamped;
               try {
                 claimSizes.check(publish, store);
-                stamped = stamps.stamp(publish, reply.scope(), store);
+                stamped =
+                    Revocation.isAllOf(publish)
+                        ? publish
+                        : stamps.stamp(publish, reply.scope(), store);
                 NoteCheck.check(publish, store);
               } catch (MalformedException e) {
                 then.accept(invalid(e));
                 return;
               }
-              if (reply.knowsPurges() || oldPublishers.admit(publish, reply.caller(), store)) {
+              if (publish.entries().stream().allMatch(Note::isTiny)
+                  || !(replica.isRevokedForGood(publish.fingerprint())
+                      || revocations.has(publish.fingerprint()))) {
                 replica.publish(stamped, then);
               } else {
-                then.accept(OldPublishers.REFUSAL);
+                then.accept(new Refused(Reason.INVALID, "the build is revoked"));
               }
             });
   }
@@ -377,10 +367,8 @@ public final class Service {
       channel.reports.add(report.outcomes(), build.entries());
     }
     long epoch = build.id().epoch();
-    long ageMs = Epochs.purgesBefore(epoch) == 0 ? 0 : purgeDates.ageMs(report.fingerprint());
     shop.replica()
-        .withReplica(
-            replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch, ageMs)));
+        .withReplica(replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch)));
   }
 
   /** It is a hint, so it waits for no peer. */

@@ -6,7 +6,6 @@ import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
-import fleetwarm.protocol.Epochs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,10 +85,7 @@ final class Turn {
   private boolean feed(Poll poll, long needed) {
     Need need = view.needOf(poll.bookmark(), build.id());
     long reached = need.after();
-    // A purge is news that comes with no entry.
-    boolean mayHaveMissedAPurge =
-        Epochs.purgesBefore(build.id().epoch()) > 0 && reached < build.lastSequence();
-    boolean isDue = mayHaveMissedAPurge || shop.nowMs() >= poll.deadlineMs();
+    boolean isDue = shop.nowMs() >= poll.deadlineMs();
     Edition edition = editions.continuing(poll.chain(), need);
     if (edition == null && reached >= build.lastSequence()) {
       if (isDue) {

@@ -1,19 +1,21 @@
 package fleetwarm.node.store;
 
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Revocation;
 
 /** Reads the numbers of a build's pin, revocation and ticket. Any thread may call it. */
 public final class Latches {
-  /** No count of changes comes near it. Earlier releases stored any number. */
-  public static final long LIMIT = 1_000_000_000_000_000_000L;
-
   private Latches() {}
 
-  /** A number past the limit still says set or clear, but any later change outbids it. */
+  /**
+   * Nothing outbids the {@link Revocation}. Any other number so high still says set or clear, but a
+   * later change outbids it: earlier releases stored any number.
+   */
   public static long highest(Shelf shelf, BuildId build, Note.Kind kind) {
+    long limit = kind == Note.Kind.REVOKED ? Revocation.NUMBER : Revocation.NUMBER - 1;
     return shelf.listings(build, kind.routine()).stream()
         .mapToLong(Listing::hotness)
-        .map(number -> number > LIMIT ? number % 2 : number)
+        .map(number -> number > limit ? number % 2 : number)
         .max()
         .orElse(0);
   }

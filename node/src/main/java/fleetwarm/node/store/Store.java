@@ -4,7 +4,6 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.disk.Disk;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +38,7 @@ public final class Store {
   private final Map<Hash, Holding> builds = new HashMap<>();
   private final Map<String, Long> bytesByOwner = new HashMap<>();
   private final RecentItems recent = new RecentItems();
-  private Function<BuildId, List<Note>> outlasting = build -> List.of();
   private Consumer<Holding> onDrop = build -> {};
-  private Consumer<Hash> onPurge = build -> {};
   private Commit open = new Commit();
   private @Nullable Commit syncing;
   private long lastSequence;
@@ -240,28 +236,18 @@ public final class Store {
     bytesByOwner.merge(Scope.ownerOf(build.fingerprint()), moreBytes, Long::sum);
   }
 
-  /** Names the notes of an ending epoch that go into the next, in the same commit. */
-  public void keepAcrossEpochs(Function<BuildId, List<Note>> notes) {
-    outlasting = notes;
-  }
-
-  /** What the listener writes goes into the commit of the purge. */
-  public void onPurge(Consumer<Hash> listener) {
-    onPurge = listener;
-  }
-
   /** The listener can still read the build, and what it writes goes into the commit of the drop. */
   public void onDrop(Consumer<Holding> listener) {
     onDrop = listener;
   }
 
-  /** Drops all that the build has in a lower epoch. */
+  /** Drops all that the build has in a lower epoch, except its revocation. */
   public void raiseEpoch(BuildId next) {
     Holding old = build(next.fingerprint());
     if (next.epoch() <= old.id().epoch()) {
       return;
     }
-    List<Note> kept = next.epoch() == old.id().epoch() + 1 ? outlasting.apply(old.id()) : List.of();
+    List<Note> kept = LastingRevocations.outlasting(old.id(), next, this);
     onDrop.accept(old);
     // No record may outlast its entries: a peer would ask for them for ever.
     shelf.sequences(old.id(), 0, Long.MAX_VALUE).forEach(this::deleteRecord);
@@ -278,13 +264,12 @@ public final class Store {
     open.namesOf(next);
     builds.put(next.fingerprint(), Holding.empty(next));
     count(next, -old.bytes());
-    if (Epochs.purgesBefore(next.epoch()) > Epochs.purgesBefore(old.id().epoch())) {
-      onPurge.accept(next.fingerprint());
-    }
-    for (Note note : kept) {
-      putChunk(next, note.chunk());
-      putEntries(next, List.of(note.entry(next.fingerprint(), "")));
-    }
+    kept.forEach(note -> putNote(next, note));
+  }
+
+  void putNote(BuildId build, Note note) {
+    putChunk(build, note.chunk());
+    putEntries(build, List.of(note.entry(build.fingerprint(), "")));
   }
 
   private void deleteRecord(long sequence) {

@@ -53,6 +53,7 @@ class NotesTest {
             new Note(Note.Kind.ATTACHED, "no fingerprint", 1),
             new Note(Note.Kind.PROGRAM, "Main", 1),
             new Note(Note.Kind.PIN, "text", 1),
+            new Note(Note.Kind.REVOKED, "7", 2),
             new Note(Note.Kind.REVOKED, "", Long.MAX_VALUE))) {
       assertThatThrownBy(() -> check(note))
           .as("%s", note.kind())
@@ -71,7 +72,7 @@ class NotesTest {
     assertThat(notes().names()).containsExactly("v1");
     assertThat(notes().pinned()).isTrue();
 
-    List<Note> unpin = BuildNotes.change(notes().clear(Note.Kind.PIN, 7));
+    List<Note> unpin = BuildNotes.change(notes().unpin(7));
     unpin.forEach(this::check);
     save(BUILD, unpin);
     assertThat(notes().pinned()).isFalse();

@@ -106,28 +106,27 @@ final class ServingSchedule implements AutoCloseable {
         followers.stream().mapToLong(follower -> follower.heartbeats).sum());
   }
 
-  /** The same faults, while an operator revokes, lifts and purges, and another tries to retire. */
+  /** The same faults, while an operator revokes the build, and another retires it. */
   void runWithRevocations() {
     revokes = true;
     calm();
-    world.after(world.random.nextLong(3_000), revoker::revoke);
+    world.after(world.random.nextLong(10_000), revoker::revoke);
     for (int i = 0; i < 5; i++) {
       world.after(world.random.nextLong(15_000), canary::retire);
     }
     storm(15_000, world.random.nextLong(300, 8_000));
     calm();
     rough = false;
-    revoker.goesOn = false;
-    await("the build is revoked", () -> revoker.word.phase() == SimRevoker.Phase.ALLOWED);
-    await("a follower lacks routines", this::haveAllEverything);
-  }
-
-  /** Of the canary's build; 0 while a member is down. */
-  long lowestEpoch() {
-    List<SimService> up = services();
-    return up.size() < nodes.size()
-        ? 0
-        : up.stream().mapToLong(each -> each.epochOf(SimCanary.BUILD)).min().orElseThrow();
+    await("the revocation is not saved", () -> revoker.isSaved);
+    await("a retirement fails", () -> retires(Long.MAX_VALUE));
+    int saved = canary.saved.size();
+    canary.publish();
+    addFollower();
+    await(
+        "a follower keeps its code",
+        () -> followers.stream().allMatch(one -> one.hasHeardOfRevocation));
+    world.runFor(1_000);
+    check(canary.saved.size() == saved, () -> "code of a revoked build is saved");
   }
 
   private void calm() {

@@ -43,25 +43,19 @@ class ServingSimulationTest {
   }
 
   @Test
-  void schedules_withRevocations_keepRevokedCodeOutAndBringLiftedCodeBack() throws IOException {
+  void schedules_withRevocations_keepRevokedCodeOutThroughRetires() throws IOException {
     long schedules = (SCHEDULES + 3) / 4; // Each is longer.
-    long lifts = 0;
-    long purges = 0;
     long answers = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + schedules; seed++) {
       Consumer<String> trace = SCHEDULES == 1 ? System.out::println : line -> {};
       try (ServingSchedule schedule =
           new ServingSchedule(seed, sealer, Files.createTempDirectory(folder, "node"), trace)) {
         assertThatCode(schedule::runWithRevocations).as("seed %d", seed).doesNotThrowAnyException();
-        lifts += schedule.revoker.lifts;
-        purges += schedule.revoker.word.purges();
         answers += schedule.revoker.checkedAnswers;
       }
     }
 
-    System.out.printf(
-        "simulated %d lifts and %d purges, with %d answers%n", lifts, purges, answers);
-    assertThat(Math.min(lifts, purges)).isGreaterThanOrEqualTo(schedules / 2);
+    System.out.printf("checked %d answers after a revocation%n", answers);
     assertThat(answers).isGreaterThan(schedules);
   }
 

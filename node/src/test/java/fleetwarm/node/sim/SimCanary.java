@@ -9,7 +9,6 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.PartChunk;
@@ -102,16 +101,12 @@ final class SimCanary {
   }
 
   SimRetirer retire() {
-    return retire(/* isPurge= */ false);
-  }
-
-  SimRetirer retire(boolean isPurge) {
-    SimRetirer retirer = new SimRetirer(world, BUILD, isPurge, this::sendToAll);
+    SimRetirer retirer = new SimRetirer(world, BUILD, this::sendToAll);
     retirer.onVote = () -> doomed.addAll(made);
     retirer.onOutcome =
         state -> {
           if (state == RetireAttempt.State.RETIRED) {
-            retiredTo = Math.max(retiredTo, Epochs.after(retirer.attempt.epoch(), isPurge));
+            retiredTo = Math.max(retiredTo, retirer.attempt.epoch() + 1);
             epoch = Math.max(epoch, retiredTo);
           }
         };

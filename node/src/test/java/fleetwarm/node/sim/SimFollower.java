@@ -6,7 +6,6 @@ import static fleetwarm.node.sim.SimCanary.BUILD;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
-import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Outgoing;
@@ -36,16 +35,12 @@ final class SimFollower {
 
   /** One request, and what had been promised when it was sent. */
   private record Asked(
-      SimService of,
-      boolean isBoot,
-      int saved,
-      long retiredTo,
-      SimRevoker.Word word,
-      long lowestEpoch) {}
+      SimService of, boolean isBoot, int saved, long retiredTo, boolean wasRevoked) {}
 
   int segments;
   int completeAnswers;
   int heartbeats;
+  boolean hasHeardOfRevocation;
 
   private final ServingSchedule schedule;
   private final World world;
@@ -59,7 +54,6 @@ final class SimFollower {
   private byte[] position = Cursor.START.position();
   private SimService node;
   private int emptyAnswers;
-  private boolean startsOver;
 
   SimFollower(ServingSchedule schedule, Sealer sealer) {
     this.schedule = schedule;
@@ -86,13 +80,12 @@ final class SimFollower {
             position.length == 0,
             canary.saved.size(),
             canary.retiredTo,
-            schedule.revoker.word,
-            schedule.lowestEpoch());
+            schedule.revoker.isSaved);
     Request follow =
         new Request.Follow(
             BUILD,
             cohort,
-            new Cursor(startsOver ? 0 : reader.chain(), position),
+            new Cursor(reader.chain(), position),
             Heartbeat.waitMsAfter(emptyAnswers));
     SimReply[] reply = {null};
     reply[0] = new SimReply(key, (answer, stretch) -> receive(asked, reply[0], answer, stretch));
@@ -130,8 +123,7 @@ final class SimFollower {
   /** The download takes a while, in which the node may drop the edition. */
   private void receive(Asked asked, SimReply reply, Answer answer, Stretch stretch) {
     if (answer instanceof Answer.Segments head && !head.isPartial()) {
-      schedule.revoker.checkAnswer(
-          asked.word(), head, asked.of().epochOf(BUILD), asked.lowestEpoch());
+      schedule.revoker.checkAnswer(asked.wasRevoked(), head);
     }
     world.after(
         world.skewed(roughly(0.2) ? 2_000 : 20),
@@ -185,14 +177,12 @@ final class SimFollower {
 
   private void take(Asked asked, Answer.Segments head, Segment segment) {
     segments++;
-    startsOver = false;
     for (Received entry : reader.read(segment)) {
       if (schedule.revokes && Note.isNote(entry.routine())) {
         continue;
       }
       SimCanary.Made made = canary.recognize(entry);
       check(made.epoch() >= asked.retiredTo(), () -> "a poll brings " + made);
-      check(Epochs.purgesBefore(made.epoch()) == head.purges(), () -> "a purge has left " + made);
       routines.add(made.routine());
       outcomes.add(new Request.Outcome(entry.variant(), world.chance(0.7)));
     }
@@ -202,8 +192,7 @@ final class SimFollower {
     if (head.isRevoked()) {
       check(schedule.revokes, () -> "nobody has revoked the build");
       routines.clear();
-      position = Cursor.START.position();
-      startsOver = true;
+      hasHeardOfRevocation = true;
       emptyAnswers = 0;
       world.after(300, this::poll);
       return;

@@ -20,7 +20,6 @@ final class SimRetirer {
   Consumer<State> onOutcome = state -> {};
 
   long repeatMs = 150;
-  long seenEpoch;
 
   /** Of the steps that have ended. */
   long longestStepMs;
@@ -31,23 +30,9 @@ final class SimRetirer {
   private boolean hasEnded;
 
   SimRetirer(World world, Hash build, BiConsumer<Retire, Consumer<Answer>> sendToAll) {
-    this(world, build, false, sendToAll);
-  }
-
-  SimRetirer(
-      World world, Hash build, boolean isPurge, BiConsumer<Retire, Consumer<Answer>> sendToAll) {
     this.world = world;
     this.sendToAll = sendToAll;
-    attempt =
-        new RetireAttempt(
-            build,
-            world.random.nextLong(),
-            isPurge,
-            seen -> {
-              seenEpoch = seen.epoch();
-              // It leaves it to the nodes to keep a plain retire from a revoked build.
-              return isPurge && !seen.notes().revoked() ? "is not revoked" : "";
-            });
+    attempt = new RetireAttempt(build, world.random.nextLong(), seen -> "");
   }
 
   void start(long patienceMs) {

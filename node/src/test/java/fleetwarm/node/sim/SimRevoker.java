@@ -5,39 +5,22 @@ import static fleetwarm.node.sim.SimCanary.BUILD;
 
 import fleetwarm.client.PublishAttempt;
 import fleetwarm.protocol.Answer;
-import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
-import fleetwarm.protocol.Epochs;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Revocation;
 import java.util.List;
 import java.util.Map;
 
-/**
- * An operator who revokes the canary's build again and again, and ends that by a lift or a purge.
- * It repeats each step until that has succeeded, and knows what answers must say in between.
- */
+/** An operator who revokes the canary's build, and knows what answers must say from then on. */
 final class SimRevoker {
-  enum Phase {
-    ALLOWED,
-    CHANGING,
-    REVOKED
-  }
-
-  /** What holds from one step to the next. */
-  record Word(int step, Phase phase, long purges, long epoch) {}
-
-  Word word = new Word(0, Phase.ALLOWED, 0, 0);
-  boolean goesOn = true;
-  int lifts;
+  boolean isSaved;
   int checkedAnswers;
 
   private final World world;
   private final SimCanary canary;
   private final int members;
-  private BuildNotes notes = BuildNotes.NONE;
-  private long epoch;
-  private long cluster;
+  private boolean hasBegun;
 
   SimRevoker(World world, SimCanary canary, int members) {
     this.world = world;
@@ -45,71 +28,27 @@ final class SimRevoker {
     this.members = members;
   }
 
+  /** It tries until a majority has saved it, and always names the first epoch. */
   void revoke() {
-    if (goesOn) {
-      enter(Phase.CHANGING);
-      save(notes.set(Note.Kind.REVOKED), this::stayRevoked);
-    }
-  }
-
-  private void stayRevoked() {
-    enter(Phase.REVOKED);
-    fetch();
-    world.after(world.random.nextLong(4_000), world.chance(0.5) ? this::lift : this::purge);
-  }
-
-  private void lift() {
-    enter(Phase.CHANGING);
-    lifts++;
-    save(notes.clear(Note.Kind.REVOKED, cluster), this::stayAllowed);
-  }
-
-  private void purge() {
-    enter(Phase.CHANGING);
-    SimRetirer purger = canary.retire(/* isPurge= */ true);
-    world.after(
-        SimCanary.RETIRE_MS + 1,
-        () -> {
-          epoch = Math.max(epoch, Math.max(canary.retiredTo, purger.seenEpoch));
-          if (Epochs.purgesBefore(epoch) > word.purges()) {
-            stayAllowed();
-          } else {
-            purge();
-          }
-        });
-  }
-
-  private void stayAllowed() {
-    enter(Phase.ALLOWED);
-    world.after(world.random.nextLong(3_000), this::revoke);
-  }
-
-  private void enter(Phase phase) {
-    word = new Word(word.step() + 1, phase, Epochs.purgesBefore(epoch), epoch);
-    world.trace("the operator is at " + word);
-  }
-
-  private void save(Note note, Runnable then) {
-    List<Entry> entries = List.of(note.entry(BUILD, ""));
-    PublishAttempt attempt =
-        new PublishAttempt(entries, Map.of(note.chunk().hash(), note.chunk()), members, epoch);
+    hasBegun = true;
+    Chunk chunk = Revocation.NOTE.chunk();
+    List<Entry> entries = List.of(Revocation.entryOf(BUILD));
+    PublishAttempt attempt = new PublishAttempt(entries, Map.of(chunk.hash(), chunk), members, 0);
     canary.sendToAll(
-        new Request.Publish(BUILD, epoch, entries, List.of(note.chunk())),
+        new Request.Publish(BUILD, 0, entries, List.of(chunk)),
         answer -> {
           attempt.answered(0, answer);
-          if (answer instanceof Answer.Published published) {
-            cluster = published.receipt().member().cluster();
+          if (!isSaved && attempt.state() == PublishAttempt.State.SAVED) {
+            isSaved = true;
+            world.trace("the revocation is saved");
+            fetch();
           }
         });
     world.after(
         300,
         () -> {
-          epoch = Math.max(epoch, attempt.epoch());
-          if (attempt.state() == PublishAttempt.State.SAVED) {
-            notes = new BuildNotes(List.of(note));
-            then.run();
-          } else {
-            save(note, then);
+          if (!isSaved) {
+            revoke();
           }
         });
   }
@@ -118,29 +57,23 @@ final class SimRevoker {
     if (canary.saved.isEmpty()) {
       return;
     }
-    Word asked = word;
     canary.sendToAll(
         new Request.FetchRoutine(
             BUILD, canary.saved.get(canary.saved.size() - 1).routine(), "a", 1_000),
         answer ->
             check(
-                !asked.equals(word)
-                    || !(answer instanceof Answer.Found found)
+                !(answer instanceof Answer.Found found)
                     || found.truncated()
                     || found.entries().isEmpty(),
                 () -> "a fetch brings revoked code"));
   }
 
   /** Checks a whole answer to a poll, as it leaves its node. */
-  void checkAnswer(Word asked, Answer.Segments head, long nodesEpoch, long lowestEpochWhenAsked) {
-    check(head.purges() >= asked.purges(), () -> "an answer hides a purge");
-    // A node that has counted the votes of a retire alone gets the revocation from the voters.
-    boolean mayLackIt = nodesEpoch > asked.epoch() && nodesEpoch > lowestEpochWhenAsked;
-    if (asked.equals(word) && asked.phase() != Phase.CHANGING && !mayLackIt) {
+  void checkAnswer(boolean wasSavedWhenAsked, Answer.Segments head) {
+    check(hasBegun || !head.isRevoked(), () -> "nobody has revoked the build");
+    if (wasSavedWhenAsked) {
       checkedAnswers++;
-      check(
-          head.isRevoked() == (asked.phase() == Phase.REVOKED),
-          () -> "an answer contradicts " + asked);
+      check(head.isRevoked(), () -> "an answer hides the revocation");
     }
   }
 }

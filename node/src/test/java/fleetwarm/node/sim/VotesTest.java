@@ -12,6 +12,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Request.Retire.Step;
+import fleetwarm.protocol.Revocation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,7 +98,7 @@ class VotesTest {
     send(Step.VOTE, others);
     faults.cutOff(nodes.subList(0, 1));
     send(Step.VOTE, nodes.subList(0, 1));
-    Note note = BuildNotes.NONE.set(Note.Kind.REVOKED);
+    Note note = Revocation.NOTE;
     Request.Publish revoke =
         new Request.Publish(BUILD, 0, List.of(note.entry(BUILD, "")), List.of(note.chunk()));
     List<Answer> answers = new ArrayList<>();
