@@ -151,6 +151,11 @@ final class Call implements Runnable {
     return Objects.requireNonNull(answer);
   }
 
+  /** After {@link Kind#ANSWERED}: whether the node has no room to keep this client. */
+  boolean isNodeFull() {
+    return Objects.requireNonNull(connection).isNodeFull();
+  }
+
   /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
   Frames frames() {
     return Objects.requireNonNull(frames);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Sealer;
@@ -40,6 +41,7 @@ final class Connection {
   private int headLeft;
   private long bodyLeft;
   private int generation;
+  private boolean isNodeFull;
 
   Connection(Socket socket) {
     this.socket = socket;
@@ -97,6 +99,7 @@ final class Connection {
     timed.setDeadline(deadlineNs);
     headLeft = MAX_HEAD_BYTES;
     bodyLeft = 0;
+    isNodeFull = false;
     String first = readLine();
     if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
       throw new MalformedException("the answer is not HTTP/1.1");
@@ -108,6 +111,8 @@ final class Connection {
         int told = (int) number(line.substring(GENERATION.length()));
         sender = told == generation ? sender : null;
         generation = told;
+      } else if (line.regionMatches(true, 0, Limits.FULL_HEADER, 0, Limits.FULL_HEADER.length())) {
+        isNodeFull = true;
       }
     }
     return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
@@ -130,6 +135,11 @@ final class Connection {
       // The connection is still good.
     }
     return filled - offset;
+  }
+
+  /** Whether the last head said that the node has no room to keep this connection. */
+  boolean isNodeFull() {
+    return isNodeFull;
   }
 
   long bodyLeft() {

@@ -41,6 +41,9 @@ final class Follower implements Runnable {
 
   private static final int LARGE_PACK_MS = 500;
 
+  /** With as much again at random, the pause between polls while no node has room to hold one. */
+  private static final int FULL_NODE_MS = 500;
+
   private static final int FAILURES_UNTIL_PROBING = 3;
   private static final int REVOKED_POLL_MS = 1_000;
   private static final int FULL_HEAP_MS = 100;
@@ -54,6 +57,7 @@ final class Follower implements Runnable {
   private final SegmentReader reader;
   private final boolean lends;
   private final Backoff backoff = new Backoff();
+  private final FirstChoice firstChoice = new FirstChoice();
   private final Patience patience = new Patience(ANSWER_MS);
 
   private final @Nullable RelayLink relay;
@@ -141,8 +145,12 @@ final class Follower implements Runnable {
       inbox.reachable(false);
       return moveOn(PROBE_WIDTH);
     }
+    if (connected && call.link.index != node) {
+      links.all().get(node).closeIdle();
+    }
     node = call.link.index;
     lastAnswered = call.link;
+    boolean isNodeFull = call.isNodeFull();
     RevocationWatch watch = new RevocationWatch(config, network, desk);
     Answer.Segments answer;
     try {
@@ -192,7 +200,17 @@ final class Follower implements Runnable {
     inbox.crowd(crowd);
     int gapMs =
         Math.max(answer.pollGapMs(newsInARow), answer.nonces().isEmpty() ? EMPTY_POLL_MS : 0);
+    if (isNodeFull && !justBooted) {
+      return lookForRoom();
+    }
     return justBooted ? 0 : Clock.msUntil(startNs + gapMs * 1_000_000L);
+  }
+
+  /** Turns to the next node, unless news is coming: a move costs claims that it has had already. */
+  private int lookForRoom() {
+    connected = false;
+    node = (node + Math.min(emptyAnswers, 1)) % links.size();
+    return FULL_NODE_MS + Chance.RANDOM.nextInt(FULL_NODE_MS);
   }
 
   /**
@@ -278,6 +296,10 @@ final class Follower implements Runnable {
   }
 
   private Call ask() throws IOException, InterruptedException {
+    boolean goesBack = connected && emptyAnswers > 0 && firstChoice.isDue(node, System.nanoTime());
+    if (goesBack) {
+      advised = FirstChoice.before(node, links.all());
+    }
     List<Link> order = advised != null ? advised : links.all();
     Race race =
         new Race(order, advised != null ? 0 : node, widthAfter(failures, links), patience.begin());
@@ -285,7 +307,7 @@ final class Follower implements Runnable {
       race.favourTheFirst();
     }
     try {
-      if (connected) {
+      if (connected && !goesBack) {
         // A pack may be partial, or have taken long, so the poll after one is not a long poll.
         int waitMs = justBooted ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
         int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + POLL_SLACK_MS;

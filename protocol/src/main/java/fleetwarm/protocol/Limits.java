@@ -10,6 +10,9 @@ public final class Limits {
   /** The longest that a node may hold a follower's request without a {@link Heartbeat}. */
   public static final int FOLLOW_WAIT_MS = 500;
 
+  /** Marks the answer of a node that has no room to keep the connection, and so holds no poll. */
+  public static final String FULL_HEADER = "fleetwarm-full";
+
   /** One sealed frame, and so one request body. */
   public static final int FRAME_BYTES = 16 << 20;
 

@@ -95,6 +95,11 @@ public sealed interface Request {
       this(fingerprint, cohort, cursor, waitMs, "");
     }
 
+    /** The same with a wait of at most so long. */
+    public Follow within(int mostMs) {
+      return new Follow(fingerprint, cohort, cursor, Math.min(waitMs, mostMs), state);
+    }
+
     static Follow read(ByteReader in) {
       return new Follow(
           Hash.read(in),

@@ -17,6 +17,9 @@ import org.slf4j.Logger;
 /**
  * Bounds the connections as they are accepted. In the last few places each new one displaces the
  * oldest that has shown no key, so idle callers without one keep out neither instances nor peers.
+ *
+ * <p>Clients may stay in all places but a <em>reserve</em>. There they get one answer and are
+ * closed, so no number of followers keeps out peers, commands, publishes or starts.
  */
 final class Admission extends ChannelInboundHandlerAdapter {
   private static final long LOG_INTERVAL_NS = 60_000_000_000L;
@@ -24,10 +27,20 @@ final class Admission extends ChannelInboundHandlerAdapter {
   /** Netty accepts so many at a time. The next ones wait until the displaced are closed. */
   private static final int SPARE_PLACES = 16;
 
+  /** An eighth of a small limit would hardly be more than the spare places. */
+  private static final int LEAST_RESERVE = 3 * SPARE_PLACES;
+
   private final int limit;
+  private final int reserve;
   private final AtomicInteger open;
   private final Logger log;
   private final Set<Channel> strangers = new LinkedHashSet<>();
+
+  /** The connections of clients that stay open between requests. */
+  private final Set<Channel> kept = new HashSet<>();
+
+  /** Those in the reserve that have brought a poll, which may fill a third of it. */
+  private final Set<Channel> polling = new HashSet<>();
 
   /** The nonce of the frame by which each open connection has shown a key. */
   private final Map<Channel, ByteBuffer> proofs = new HashMap<>();
@@ -41,6 +54,7 @@ final class Admission extends ChannelInboundHandlerAdapter {
 
   Admission(int limit, AtomicInteger open, Logger log) {
     this.limit = limit;
+    reserve = Math.max(limit / 8, LEAST_RESERVE);
     this.open = open;
     this.log = log;
   }
@@ -49,7 +63,7 @@ final class Admission extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel socket = (Channel) accepted;
-    if (open.get() >= limit - limit / 8) {
+    if (open.get() >= limit - reserve) {
       warn();
     }
     if (open.get() >= limit - SPARE_PLACES) {
@@ -92,7 +106,24 @@ final class Admission extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  /** Lets a client's connection stay, unless only the reserve is left. */
+  synchronized boolean tryKeep(Channel socket) {
+    return take(kept, limit - reserve, socket);
+  }
+
+  /** Lets a connection that cannot stay wait for the answer to one poll, if there is room. */
+  synchronized boolean tryPoll(Channel socket) {
+    return take(polling, reserve / 3, socket);
+  }
+
+  /** A socket that is closed has been forgotten already, and would never give its place back. */
+  private static boolean take(Set<Channel> places, int most, Channel socket) {
+    return places.size() < most && socket.isOpen() && places.add(socket);
+  }
+
   private synchronized void forget(Channel socket) {
+    kept.remove(socket);
+    polling.remove(socket);
     strangers.remove(socket);
     usedProofs.remove(proofs.remove(socket));
   }

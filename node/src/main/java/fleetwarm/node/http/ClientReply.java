@@ -2,9 +2,11 @@ package fleetwarm.node.http;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.serve.Reply;
+import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
+import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Sealer;
 import java.util.Map;
@@ -15,6 +17,9 @@ final class ClientReply implements Reply {
   private static final Answer TOO_MUCH_TO_SEND =
       new Answer.Refused(Answer.Reason.BUSY, "too many large answers are waiting to be read");
 
+  private static final Answer TOO_MANY_FOLLOWERS =
+      new Answer.Refused(Answer.Reason.BUSY, "too many instances follow at this node");
+
   /** A list of so many nonces disappears in the socket's buffer. */
   private static final int FEW_SEGMENTS = 1_024;
 
@@ -24,6 +29,7 @@ final class ClientReply implements Reply {
   private final Incoming incoming;
   private final boolean isRelayed;
   private final Responder responder;
+  private final boolean isKept;
   private final Metrics metrics;
   private final Metrics.Timer timer;
 
@@ -31,8 +37,20 @@ final class ClientReply implements Reply {
     this.isRelayed = isRelayed;
     this.incoming = incoming;
     this.responder = responder;
+    isKept = responder.tryKeep();
     this.metrics = metrics;
     timer = metrics.start(incoming.request());
+  }
+
+  /** Has the service answer. A full node holds no poll, and refuses those that are too many. */
+  void ask(Service service) {
+    if (isKept || !(incoming.request() instanceof Request.Follow follow)) {
+      service.handle(incoming.request(), this);
+    } else if (follow.cursor().position().length == 0 || responder.tryPoll()) {
+      service.handle(follow.within(0), this);
+    } else {
+      answer(TOO_MANY_FOLLOWERS);
+    }
   }
 
   @Override

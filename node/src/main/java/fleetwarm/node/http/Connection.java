@@ -67,6 +67,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private boolean answering;
   private boolean closing;
   private boolean hasShownKey;
+  private boolean isKept;
+
+  /** Whether it is in the reserve of the {@link Admission}, and ends with this answer. */
+  private boolean isShed;
 
   // Guarded by this.
   private @Nullable AtomicInteger countedIn;
@@ -178,6 +182,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   @Override
+  public boolean tryKeep() {
+    isKept = isKept || admission.tryKeep(socket);
+    isShed = !isKept;
+    return isKept;
+  }
+
+  @Override
+  public boolean tryPoll() {
+    return admission.tryPoll(socket);
+  }
+
+  @Override
   public boolean reserve(int bytes) {
     return room.tryHold(bytes, bytes);
   }
@@ -263,7 +279,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       write(SERVICE_UNAVAILABLE, TEXT, NO_ROOM, null);
       return;
     }
-    if (head == null || !HttpUtil.isKeepAlive(head)) {
+    if (isShed || head == null || !HttpUtil.isKeepAlive(head)) {
       readNoMore();
     }
     head = null;
@@ -273,6 +289,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       Roster roster = routes.sender.get().roster();
       response.headers().setInt(Member.SIZE_HEADER, roster.size());
       response.headers().setInt(Roster.GENERATION_HEADER, roster.generation());
+    }
+    if (isShed) {
+      response.headers().setInt(Limits.FULL_HEADER, 1);
     }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
@@ -301,7 +320,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private void onWritten() {
     room.release();
     answering = false;
-    if (closing) {
+    if (isShed) {
+      var unused = socket.close(); // The whole request has been read, so this is no reset.
+    } else if (closing) {
       deadline.linger();
       var unused = socket.shutdownOutput();
     } else {

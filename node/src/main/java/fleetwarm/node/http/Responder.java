@@ -12,6 +12,15 @@ interface Responder {
   /** Notes, on the event loop, that the request's frame has opened under a key. */
   void noteKey(byte[] frame);
 
+  /**
+   * On the event loop: gives a client's connection a lasting place. If it returns false, the node
+   * is full, and closes the connection after this answer.
+   */
+  boolean tryKeep();
+
+  /** After that has failed: whether there is room for a poll that is answered promptly. */
+  boolean tryPoll();
+
   /** Before a large answer: takes memory for it until it is written, or returns false. */
   boolean reserve(int bytes);
 

@@ -152,7 +152,7 @@ final class Routes {
     responder.noteKey(body);
     ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
     if (incoming.isInScope()) {
-      service.handle(incoming.request(), reply);
+      reply.ask(service);
     } else {
       reply.answer(OUT_OF_SCOPE);
     }
