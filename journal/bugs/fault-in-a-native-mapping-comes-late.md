@@ -1,11 +1,24 @@
-# A fault in a file that native code has mapped comes late (open)
+# A fault in a file that native code had mapped came late
 
-**Found by** a model. It is what [the fix for mapped files](mapped-fault-comes-after-later-stores.md) has left.
+**Found by** a model. It is what [the fix for mapped files](mapped-fault-comes-after-later-stores.md) had left.
 
-**Shows as.** A service calls `mmap` itself, and reads the truncated file through a buffer. Shared code makes one more store before it throws. By [the same cause](first-mapping-meets-shared-code.md) it could crash.
+**Showed as.** A service called `mmap` itself, and read the truncated file through a buffer. Shared code made one more store before it threw, or [crashed](fault-in-a-native-mapping-crashes.md).
 
-**Cause.** The hook sees only `FileChannel.map`.
+**Cause.** The hook saw only `FileChannel.map`.
 
-**What failed.** That entry has three ways that need no hook. A library's `mmap` makes no call to the VM. Java gets such memory in the ways in which network libraries get their own, so to count those would keep their code cold.
+**Fix.** `heap.so` puts its own `mmap` and `syscall` into the C library's table of symbols. A mapping of a file ends `NoMappedFile`, and the code is discarded before the call goes on. The hook on `FileChannel.map` is gone, since that calls `mmap` too.
 
-**Test.** `faults/claims/fault-in-a-native-mapping-comes-late`, which is expected to fail.
+**Other designs,** none of them built:
+
+| End the claim when | Why not |
+| --- | --- |
+| A native library is loaded, or Java gets a buffer from one | Netty's transport does both, and maps no file. |
+| A library imports `mmap` or `syscall` | Netty's transport imports `syscall`. |
+| `/proc/self/maps` shows a file | The file may be mapped and cut between two looks. |
+| A preloaded `mmap` is called | A downcall and JNA look the function up in the C library itself. |
+
+**Left.** The hook misses a library with its own `syscall` instruction, and one that was bound before `heap.so` was loaded. A critical downcall of `mmap` cannot wait for the discard, which follows on another thread.
+
+**Cost.** A few instructions in each such call. A service whose library maps a file now compiles the methods with that claim for itself, also if Java never reads that file.
+
+**Test.** `faults/claims/fault-in-a-native-mapping-comes-late`, and `library-maps-a-file` for code that went in before the mapping. We saw both fail without the fix.

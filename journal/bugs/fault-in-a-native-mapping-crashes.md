@@ -1,7 +1,11 @@
-# Fault in a native mapping crashes (open)
+# A fault in a file that native code had mapped crashed an instance
 
 **Found by** a model.
 
-**Shows as.** A fault in a file that native code has mapped crashes a fresh instance, where fresh plain java throws an InternalError.
+**Showed as.** A fresh instance died in the JVM's signal handler, where fresh plain `java` threw an `InternalError`.
 
-**Test.** `faults/claims/fault-in-a-native-mapping-crashes`, an expected failure.
+**Cause.** The VM [cannot skip every instruction of C2's](first-mapping-meets-shared-code.md), and no hook saw a mapping that native code made.
+
+**Fix** and **cost.** As for [the late fault](fault-in-a-native-mapping-comes-late.md).
+
+**Test.** `faults/claims/fault-in-a-native-mapping-crashes`, which we saw fail without the fix.

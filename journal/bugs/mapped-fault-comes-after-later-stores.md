@@ -16,7 +16,7 @@
 | A safepoint poll after each access | It still went wrong, probably because C2 removes polls that it thinks needless. |
 | Never inlining a direct buffer's accessors | It passed, but a sum of 1,024 numbers took 5,834 ns in place of 301. |
 
-**Left.** [Files that native code maps](fault-in-a-native-mapping-comes-late.md).
+**Later.** That hook gave way to one that also sees [files that native code maps](fault-in-a-native-mapping-comes-late.md).
 
 **Cost.** A service that maps a file compiles those methods for itself, even those that only reach the heap or other buffers. Other services pay for one hook and one claim.
 

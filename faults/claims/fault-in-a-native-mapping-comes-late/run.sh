@@ -40,10 +40,11 @@ END
 compile classes Store.java
 jvm="$jvm --enable-native-access=ALL-UNNAMED -cp classes"
 seed Store 3000000 keep
+has_entry Store.read || broken "the seeder has not shared the read"
 plain Store 20 keep
-warm Store.read Store 20 keep
+judged Store.read "has called mmap" Store 20 keep
 control "with the file left whole"
 plain Store 20 cut
-warm Store.read Store 20 cut
+judged Store.read "has called mmap" Store 20 cut
 compare "the file is cut short before the 21st read"
 finish

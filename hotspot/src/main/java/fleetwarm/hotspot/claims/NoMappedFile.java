@@ -4,20 +4,53 @@ import fleetwarm.claims.Claim;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.hotspot.install.MappedFiles;
+import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.install.Reliances;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.World;
-import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.AnyThread;
+import fleetwarm.hotspot.vm.VmProcedure;
 
-/** The service has mapped no file, so none of its accesses to memory can fault. */
+/**
+ * The service has mapped no file, so none of its accesses to memory can fault. After such a fault
+ * the interpreter throws at once, but compiled code goes on with a wrong value.
+ *
+ * <p>{@code heap.so} sees each call of {@code mmap}, be it the JDK's or a library's. It keeps two
+ * words: whether no file has been mapped, and a hook that it calls before it maps one. Each side
+ * writes its word before it reads the other's, so a check fails or the hook discards the code.
+ */
 public final class NoMappedFile extends Claim<World> {
+  /** The form of the symbol that marks code with this claim. */
+  public static final byte MARK = Image.RAW_ACCESS;
+
+  // The places of the two words.
+  public static final int HOLDS = 0;
+  public static final int HOOK = Long.BYTES;
+
+  /** Sets the hook. Call it once, before the claim is checked. */
+  public static void watch() {
+    long words = words();
+    if (words == 0) {
+      return;
+    }
+    VmProcedure discard = new VmProcedure();
+    discard.code.call(Reliances.discarder(), Word.of(MARK));
+    // Only now, for the sake of a second thread that maps a file.
+    discard.code.store(Word.of(words), HOOK, Word.ZERO);
+    Raw.UNSAFE.putLongVolatile(null, words + HOOK, AnyThread.functionFor(discard.finish()));
+  }
+
+  /** Their address, or 0 in a JVM without {@code heap.so}. */
+  private static long words() {
+    return Native.callOwn("mappings");
+  }
+
   @Override
   public Verdict check(World world, Watch watch) {
-    try {
-      return NameClaim.settled(!MappedFiles.mayExist(world.vm));
-    } catch (Redefined e) {
-      watch.on(world.progress);
-      return Verdict.NOT_YET;
-    }
+    long words = words();
+    return NameClaim.settled(words != 0 && Raw.UNSAFE.getLongVolatile(null, words + HOLDS) != 0);
   }
 
   @Override
@@ -32,6 +65,7 @@ public final class NoMappedFile extends Claim<World> {
 
   @Override
   public String observed(World world) {
-    return "it has called FileChannel.map, and this code would go on after a fault in that file";
+    return "it has called FileChannel.map, or a native library has called mmap, and this code would"
+        + " go on after a fault in that file";
   }
 }

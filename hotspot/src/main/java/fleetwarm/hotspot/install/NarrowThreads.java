@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.machine.Native;
@@ -32,7 +33,7 @@ final class NarrowThreads {
       Procedure p = new Procedure();
       Label done = p.label();
       p.jumpUnlessZero(p.or(p.call(areWide), p.load(isGone, 0)), done);
-      p.call(discard, Word.of(Reliances.WIDE_STACKS));
+      p.call(discard, Word.of(Image.LARGE_FRAME));
       // Only now, for the sake of a second such thread.
       p.store(isGone, 0, Word.ONE);
       p.mark(done);
@@ -45,7 +46,7 @@ final class NarrowThreads {
       // That class's initializer registers its native methods.
       p.jumpIf(
           p.argument(0), Test.UNEQUAL, Word.of(VmClass.addressOf(Stacks.VIRTUAL_THREAD)), other);
-      p.call(discard, Word.of(Reliances.WIDE_STACKS));
+      p.call(discard, Word.of(Image.LARGE_FRAME));
       p.mark(other);
       p.passTo(Detours.callee(Hook.REGISTERED_NATIVE));
       detours.redirect(Hook.REGISTERED_NATIVE, p.finish());

@@ -17,22 +17,17 @@ import fleetwarm.hotspot.vm.VmMethod;
 
 /**
  * What each piece of shared code relies on that the {@link Tripwires} watch, so that they discard
- * no other code. A reliance is the address of a class plus a kind.
+ * no other code. A reliance is the address of a class plus a kind, or else the form of a symbol
+ * that marks the code.
  *
  * <p>The list ends with a zero. {@link Assembly} puts it where the VM frees it with the code.
  */
-final class Reliances {
+public final class Reliances {
   /** The code has folded one of the class's statics. */
   static final int STATICS = 0;
 
   /** It has instructions of the class's, and takes what they name for resolved. */
   static final int RESOLUTIONS = 1;
-
-  /** A reliance of no class: its frame is larger than the interpreter's. */
-  static final long WIDE_STACKS = 2;
-
-  /** Another: it may reach memory outside the heap. */
-  static final long NO_MAPPED_FILE = 3;
 
   /** In place of a reliance, for all shared code. */
   static final long ANY = 0;
@@ -59,10 +54,8 @@ final class Reliances {
       long reliance = last;
       if (form == Image.FOLDED && symbols[i] instanceof Class<?> holder) {
         reliance = VmClass.addressOf(holder) + STATICS;
-      } else if (form == Image.LARGE_FRAME) {
-        reliance = WIDE_STACKS;
-      } else if (form == Image.RAW_ACCESS) {
-        reliance = NO_MAPPED_FILE;
+      } else if (form == Image.LARGE_FRAME || form == Image.RAW_ACCESS) {
+        reliance = form;
       } else if ((i == 0 || form == Image.INLINED) && symbols[i] instanceof VmMethod method) {
         reliance = VmClass.addressOf(method.holder.mirror()) + RESOLUTIONS;
       }
@@ -83,7 +76,7 @@ final class Reliances {
    * <p>It counts as a redefinition, so that all verdicts are dropped. An install reads that count
    * under the same lock, and so either fails or has its code in place by then.
    */
-  static long discarder() {
+  public static long discarder() {
     return discarder(hasReliance());
   }
 

@@ -43,8 +43,6 @@ public class CommonHooks {
           + " _ZL12thread_entry";
   public static final String THREAD_ATTACH =
       "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
-  public static final String LINKED_NATIVE =
-      "_ZN6Method19set_native_functionEPhb" + " _ZN12NativeLookup6lookupE";
   public static final String REGISTERED_NATIVE =
       "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread" + " jni_RegisterNatives";
   public static final String LINKING =

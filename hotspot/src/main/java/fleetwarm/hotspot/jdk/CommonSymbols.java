@@ -213,7 +213,6 @@ public class CommonSymbols {
   public static final String METHOD_COMPILE_QUEUE_LOCK = "MethodCompileQueue_lock";
   public static final String METHOD_HANDLES_ADD_DEPENDENT_NMETHOD =
       "_ZN13MethodHandles21add_dependent_nmethodEP7oopDescP7nmethod";
-  public static final String METHOD_HAS_NATIVE_FUNCTION = "_ZNK6Method19has_native_functionEv";
   public static final String METHOD_IS_VALID_METHOD = "_ZN6Method15is_valid_methodEPKS_";
   public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
   public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";

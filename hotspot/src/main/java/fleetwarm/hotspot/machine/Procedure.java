@@ -75,6 +75,11 @@ public final class Procedure {
         : new Word(false, 16 + (long) Long.BYTES * (index - arguments.length));
   }
 
+  /** Where this procedure's caller goes on. */
+  public Word returnAddress() {
+    return new Word(false, Long.BYTES);
+  }
+
   /** A copy that can be {@link #set}. */
   public Word variable(Word initial) {
     fetch(RAX, initial);

@@ -28,6 +28,11 @@ public abstract class SymbolFile {
   private static final int ROW_BYTES = 24;
   private static final int NO_SECTION = 0xFFF1;
   private static final int PATH_BYTES = 4096;
+
+  /** {@code MAP_DENYWRITE}. Linux ignores it, and {@code heap.so} knows our own mapping by it. */
+  public static final int OWN_MAPPING = 0x800;
+
+  private static final int PRIVATE = 2;
   private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
   private static final int NOTE_HEADER = 16;
   private static final int LONGEST_ID = 64;
@@ -77,7 +82,15 @@ public abstract class SymbolFile {
     Word open = call(p, "open", path, Word.of(NEVER_BLOCK_OR_INHERIT));
     Word length = call(p, "lseek", open, Word.ZERO, Word.of(2)); // From the end.
     Word file =
-        call(p, "mmap", Word.ZERO, length, Word.of(Native.READ), Word.of(2), open, Word.ZERO);
+        call(
+            p,
+            "mmap",
+            Word.ZERO,
+            length,
+            Word.of(Native.READ),
+            Word.of(PRIVATE | OWN_MAPPING),
+            open,
+            Word.ZERO);
     call(p, "close", open);
     p.jumpIf(file, Test.EQUAL, Word.of(-1), failed);
     p.jumpIf(length, Test.BELOW, Word.of(Native.PAGE), unmap);

@@ -14,8 +14,8 @@ import java.nio.file.Path;
  * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
- * service. It also takes {@link QuestionNotes}, and has {@link WideStacks} if it is given any
- * option. In a JVM that it does not know, it does nothing.
+ * service. It also takes {@link QuestionNotes}, keeps a {@link MappingWatch}, and has {@link
+ * WideStacks} if it is given any option. In a JVM that it does not know, it does nothing.
  */
 public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
@@ -42,7 +42,9 @@ public final class HeapLibrary {
     int widenStacks = new WideStacks(heap.library, heap.symbols).export();
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
     int spareClasses = new SparedClasses(heap.library, heap.symbols).export();
-    heap.library.add("Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions, spareClasses));
+    int watchMappings = new MappingWatch(heap.library).export();
+    heap.library.add(
+        "Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions, spareClasses, watchMappings));
     heap.library.add("fleetwarm_is_cramped", heap.tellIfCramped());
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
@@ -83,13 +85,14 @@ public final class HeapLibrary {
   }
 
   /** The collector's {@code GCArguments} get a copy of their virtual functions, with the hook. */
-  private Procedure onLoad(int hook, int widenStacks, int noteQuestions, int spareClasses) {
+  private Procedure onLoad(int hook, int widenStacks, int... parts) {
     Procedure p = new Procedure();
     Label done = p.label();
     Label heap = p.label();
     symbols.find(p, done);
-    p.call(library.address(p, noteQuestions));
-    p.call(library.address(p, spareClasses));
+    for (int part : parts) {
+      p.call(library.address(p, part));
+    }
     p.jumpIfZero(p.argument(1), heap);
     p.call(library.address(p, widenStacks));
     p.mark(heap);

@@ -19,10 +19,10 @@ final class SharedObject {
   // Where the parts of the first page start.
   private static final int DYNAMIC = 0x140;
   private static final int HASH = 0x200;
-  private static final int SYMBOLS = 0x280;
-  private static final int NAMES = 0x500;
-  private static final int RELOCATIONS = 0x700;
-  private static final int VARIABLES = 0x900;
+  private static final int SYMBOLS = 0x2C0;
+  private static final int NAMES = 0x680;
+  private static final int RELOCATIONS = 0x880;
+  private static final int VARIABLES = 0xA80;
 
   private static final int ROW = 24;
   private static final byte GLOBAL_FUNCTION = 0x12;
@@ -39,6 +39,9 @@ final class SharedObject {
   /** Returns the place of so many zeroed words. */
   int variable(int words) {
     variablesEnd += words * Long.BYTES;
+    if (variablesEnd > Native.PAGE) {
+      throw new IllegalStateException("the variables do not fit the first page");
+    }
     return variablesEnd - words * Long.BYTES;
   }
 
@@ -57,7 +60,12 @@ final class SharedObject {
 
   /** Calls a function that the process already has. */
   Word call(Procedure p, String function, Word... values) {
-    return p.call(load(p, imports.computeIfAbsent(function, this::addImport)), values);
+    return p.call(function(p, function), values);
+  }
+
+  /** The address of such a function, as it was when the library was loaded. */
+  Word function(Procedure p, String name) {
+    return load(p, imports.computeIfAbsent(name, this::addImport));
   }
 
   private int addImport(String function) {
