@@ -1,3 +1,4 @@
+import itertools
 import os
 import sys
 import time
@@ -9,11 +10,14 @@ TILL = [*JVM, "-cp", "till", "Till"]
 r = Rig(sys.argv[1], nodes=1)
 r.up()
 r.run("-d", "till", os.path.dirname(os.path.abspath(__file__)) + "/Till.java", launcher=BIN + "javac")
-r.run("java", "--seed", "--name", "till-1", "--", *TILL, "1500")
+releases = itertools.count(1)
 
 
 def is_right(drains):
-    child = r.spawn("instance", "java", "--", *TILL, "100000", "slow")
+    release = next(releases)
+    name, till = f"till-{release}", [f"-XX:MaxInlineLevel={15 + release}", *TILL]
+    r.run("java", "--seed", "--name", name, "--", *till, "1500")
+    child = r.spawn("instance", "java", "--", *till, "100000", "slow")
 
     def has_code():
         """The traffic is too slow for its own C2."""
@@ -25,14 +29,13 @@ def is_right(drains):
     if drains:
         child.terminate()
     time.sleep(2)
-    status, said = r.run("revoke", "till-1")
+    status, said = r.run("revoke", "--expect", "1", name)
     time.sleep(3)
     keeps = has_code()
     child.poll() is None or broken("the instance has ended")
-    print(f"expected: status 1, or no shared code\ngot:      status {status}, shared code {keeps}; {said}")
+    print(f"expected: status 0, and no shared code\ngot:      status {status}, shared code {keeps}; {said}")
     child.kill()
-    r.run("revoke", "--lift", "till-1")
-    return status == 1 or not keeps
+    return status == 0 and not keeps
 
 
 print("== control: no signal")

@@ -1,3 +1,4 @@
+import itertools
 import os
 import sys
 import time
@@ -11,11 +12,14 @@ r = Rig(sys.argv[1], nodes=1)
 r.up()
 r.run("keygen", "--reader", "reader.key")
 r.run("-d", "till", SOURCE, launcher=BIN + "javac")
-r.run("java", "--seed", "--name", "till-1", "--", *TILL, "1500")
+releases = itertools.count(1)
 
 
 def is_right(*options):
-    child = r.spawn("instance", "java", *options, "--", *TILL, "100000", "slow")
+    release = next(releases)
+    name, till = f"till-{release}", [f"-XX:MaxInlineLevel={15 + release}", *TILL]
+    r.run("java", "--seed", "--name", name, "--", *till, "1500")
+    child = r.spawn("instance", "java", *options, "--", *till, "100000", "slow")
 
     def has_code():
         """The traffic is too slow for its own C2."""
@@ -26,15 +30,14 @@ def is_right(*options):
     until(has_code, 20) or broken("the instance took no code")
     child.terminate()
     time.sleep(2)
-    status, said = r.run("revoke", "till-1")
+    status, said = r.run("revoke", "--expect", "1", name)
     time.sleep(3)
     keeps = has_code()
     child.poll() is None or broken("the instance has ended")
     print("==", *options)
-    print(f"expected: status 1, or no shared code\ngot:      status {status}, shared code {keeps}; {said}")
+    print(f"expected: status 0, and no shared code\ngot:      status {status}, shared code {keeps}; {said}")
     child.kill()
-    r.run("revoke", "--lift", "till-1")
-    return status == 1 or not keeps
+    return status == 0 and not keeps
 
 
 is_right("--key-file", "reader.key") or broken("the control failed")

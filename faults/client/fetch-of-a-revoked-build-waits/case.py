@@ -15,8 +15,8 @@ def main():
         print(f"{title}: expected {wanted}, got {outcome} after {ms} of {timeout_ms} ms")
         return outcome != wanted or int(ms) > TIMEOUT_MS / 2
 
-    def revoke(*words):
-        result = r.admin("revoke", *words, fingerprint("pay"))
+    def revoke():
+        result = r.admin("revoke", fingerprint("pay"))
         assert result.returncode == 0, result.stderr
 
     assert not differs("control", "whole")
@@ -26,11 +26,8 @@ def main():
     wrong |= differs("revoked, and a node hangs", "INVALID")
     r.kill(*r.members)
     r.restart(0, 1, confirmed=False)
-    wrong |= differs("nodes that cannot rule out a lift have no last word", "failed", 2000)
-    r.restart(2)
-    r.ready(*r.members)
-    revoke("--lift")
-    return differs("lifted", "whole") or wrong
+    wrong |= differs("unconfirmed nodes have no last word", "failed", 2000)
+    return wrong
 
 
 case(main)

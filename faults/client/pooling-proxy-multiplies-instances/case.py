@@ -59,10 +59,10 @@ def counts_one(version, pools):
     time.sleep(4)
     status, said = r.run("revoke", name)
     print(f"  revoke exits with {status}: {said.splitlines()[1:]}")
-    return "\n1 of 1 instances" in said
+    return "confirmed: 1;" in said
 
 
-print("expected: with one instance, revoke says '1 of 1 instances'")
+print("expected: with one instance, revoke counts one")
 print("control, through a proxy with one connection for each client:")
 if not counts_one(1, False):
     broken("the control failed")

@@ -69,6 +69,6 @@ if not (until(lambda: f.seeders("chosen"), 120) and unanswered):
     broken("it was not chosen while its polls failed: " + f.rig.log("chosen"))
 if not until(lambda: "mart" in f.rig.names(), 120):
     broken("the seeder has not named its build")
-code, said = f.rig.run("revoke", "--timeout", "40s", "mart")
-f.expect("revoke counts the one instance once", code == 0 and "1 of 1 instances" in said, said)
+code, said = f.rig.run("revoke", "--expect", "1", "--timeout", "40s", "mart")
+f.expect("revoke counts the one instance once", code == 0 and "confirmed: 1;" in said, said)
 f.finish()

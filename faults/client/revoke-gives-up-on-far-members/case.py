@@ -14,11 +14,11 @@ def case():
     build = builds(names)[0]["fingerprint"]
 
     def revokes(title, cache):
-        results = [tool("revoke", *more, "--cache", cache, build) for more in ([], ["--lift"], [], ["--lift"])]
+        results = [tool("revoke", "--expect", "0", "--cache", cache, build) for _ in range(4)]
         print(f"{title}: {[status for status, _ in results]}; {max(results)[1].splitlines()[0]}")
         return not any(status for status, _ in results)
 
-    print("expected: revoke and revoke --lift exit with 0, twice each")
+    print("expected: revoke exits with 0, four times")
     need(revokes("control, one address and near members", local(10)), "the control failed")
     for link in links[1:]:
         link.delay = 0.25

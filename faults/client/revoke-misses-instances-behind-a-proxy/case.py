@@ -65,7 +65,7 @@ def case():
             [FW, "run", "--cache", through, "--stats", "stats.json", "-cp", name, "Job", str(1 << 60)], "guest.log"
         )
         time.sleep(8)
-        status, text = tool("revoke", "--cache", cache, name)
+        status, text = tool("revoke", "--expect", "1", "--cache", cache, name)
         guest.terminate()
         guest.wait(20)
         stats = json.load(open("stats.json"))
@@ -77,7 +77,7 @@ def case():
         print(f"  revoke exits with {status}: {text.splitlines()[1:]}; the guest has kept shared code: {keeps}")
         return status == 1 or not keeps
 
-    print("expected: revoke exits with 1 while the guest keeps its code")
+    print("expected: revoke --expect 1 exits with 1 while the guest keeps its code")
     print("control, through TCP proxies:")
     need(revoke("control", local(10, 11, 12)), "the control failed")
     print("got, through HTTP proxies:")

@@ -35,8 +35,6 @@ def case():
     with open("Shop.java", "w") as out:
         out.write(SERVICE)
     need(subprocess.call([BIN + "javac", "-d", "shop", "Shop.java"]) == 0, "javac failed")
-    service = "--", "-Xmx256m", "-XX:+UseSerialGC", "-cp", "shop", "Shop"
-    must("java", "--cache", cache, "--seed", "--name", "shop", *service, "seed")
 
     def has_code(shop):
         """Its few calls would never make C2 compile the method."""
@@ -44,19 +42,21 @@ def case():
         return " 4 0 Shop.price(" in listed
 
     def is_right(title, drains):
+        name = f"shop-{int(drains)}"
+        service = "--", f"-XX:MaxInlineLevel={15 + drains}", "-Xmx256m", "-XX:+UseSerialGC", "-cp", "shop", "Shop"
+        must("java", "--cache", cache, "--seed", "--name", name, *service, "seed")
         shop = spawn([FW, "java", "--cache", cache, *service], "shop.log")
         time.sleep(3)
         need(within(20, lambda: has_code(shop)), "the instance took no code")
         if drains:
             shop.terminate()
         time.sleep(3)
-        status, said = tool("revoke", "--timeout", "20s", "--cache", cache, "shop")
+        status, said = tool("revoke", "--expect", "1", "--timeout", "20s", "--cache", cache, name)
         time.sleep(2)
         keeps = has_code(shop)
-        print(f"== {title}\nexpected: no code, or status 1\ngot:      code: {keeps}, status {status}; {said}")
+        print(f"== {title}\nexpected: no code, and status 0\ngot:      code: {keeps}, status {status}; {said}")
         shop.kill()
-        must("revoke", "--lift", "--cache", cache, "shop")
-        return status != 0 or not keeps
+        return status == 0 and not keeps
 
     need(is_right("control", drains=False), "the control failed")
     return is_right("it drains after SIGTERM", drains=True)

@@ -1,7 +1,7 @@
 import os
 import re
 
-from rig import Engine, builds, cluster, local, main, must, need, page, within
+from rig import Engine, cluster, local, main, must, need, page, within
 
 
 def cold_share(node, service):
@@ -38,12 +38,7 @@ def case():
     is_right = within(30, lambda: is_warm("queries"))
     print("expected for a KeyedCache that has compiled nothing: 0; got", cold_share(cache, "queries"))
     print(must("status", "--cache", cache).split("\n\n")[-1])
-    (build,) = [each["fingerprint"] for each in builds(cache)]
-    must("revoke", "--timeout", "60s", "--cache", cache, build)
-    must("revoke", "--lift", "--purge", "--cache", cache, build)
-    is_cold = within(30, lambda: cold_share(cache, "queries") == 1)
-    print("expected after a purge has taken its values: 1; got", cold_share(cache, "queries"))
-    return is_right and is_cold
+    return is_right
 
 
 main(case)

@@ -14,20 +14,20 @@ def case():
     need(subprocess.call([BIN + "javac", "--release", "17", "-d", "guest", "Fees.java"]) == 0, "javac failed")
     seed = ["replay", "--cache", cache, "--seed", "--name", "fees", "-cp", "guest", "Fees"]
 
-    def second_seeder(is_purged):
+    def second_seeder(is_withdrawn):
         child = spawn([FW, *seed], "seeder.log", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0)
         need(within(60, lambda: metric(cache, "fleetwarm_node_instances")), "the seeder does not follow")
         time.sleep(3)
         child.stdin.write(REQUESTS.encode())
         time.sleep(3)
-        if is_purged:
+        if is_withdrawn:
             must("revoke", "--cache", cache, "fees")
-            must("revoke", "--lift", "--purge", "--cache", cache, "fees")
+            must("retire", "--cache", cache, "fees")
             time.sleep(4)
         child.stdin.close()
         status = child.wait(60)
         has_code = tool("inspect", "--cache", cache, "-cp", "guest", "Fees.handle")[0] == 0
-        print(f"== purged: {is_purged}\nexpected: status 0 only if the cache has the code")
+        print(f"== revoked and retired: {is_withdrawn}\nexpected: status 0 only if the cache has the code")
         print(f"got:      status {status}, the cache has the code: {has_code}")
         return status == 0, has_code
 

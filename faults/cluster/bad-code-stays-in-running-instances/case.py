@@ -2,7 +2,7 @@ import signal
 import sys
 import threading
 
-from fleet import METHODS, Fleet, broken, until
+from fleet import Fleet, broken, until
 
 f = Fleet(sys.argv[1])
 f.jvm += ["-XX:+UnlockDiagnosticVMOptions", "-XX:+TraceDeoptimization"]
@@ -18,12 +18,12 @@ def left_its_frame(name):
     return "Mart.spin" in f.rig.log(name).split("spinning")[-1]
 
 
-def waits_for(name):
+def waits_for(name, count):
     """Runs revoke once, while that instance is frozen for the first seconds."""
     f.running[name].send_signal(signal.SIGSTOP)
     thaw = threading.Timer(6, f.running[name].send_signal, [signal.SIGCONT])
     thaw.start()
-    outcome = f.rig.run("revoke", "--timeout", "60s", "mart")
+    outcome = f.rig.run("revoke", "--expect", count, "--timeout", "60s", "mart-2")
     thaw.join()
     return outcome
 
@@ -48,13 +48,12 @@ f.expect("control: they stay in that code", not any(map(left_its_frame, f.runnin
 f.rig.stop(0, signal.SIGKILL)
 until(lambda: "3 instances are warm" in f.rig.run("status")[1], 60)
 f.running["frozen"].send_signal(signal.SIGSTOP)
-says("revoke counts them, with a node down", 1, "2 of 3 instances", "revoke", "--timeout", "8s", "mart")
+says("revoke counts them, with a node down", 1, "only 2 of the 3", "revoke", "--expect", "3", "--timeout", "8s", "mart")
+says("with no number to wait for, it claims no more", 0, "confirmed: 2;", "revoke", "mart")
 f.expect("those have left the running frame", until(lambda: left_its_frame("a") and left_its_frame("b"), 10))
 f.running["frozen"].send_signal(signal.SIGCONT)
 f.expect("the third does when it is back", until(lambda: left_its_frame("frozen"), 60))
-code, said = f.rig.run("revoke", "--timeout", "60s", "mart")
-lacks_only_a_count = code == 1 and "3 of 3 instances" in said and "is saved, but not every member" in said
-f.expect("and is counted, so that only the missing node's count fails the command", lacks_only_a_count, said)
+says("and is counted", 0, "confirmed: 3;", "revoke", "--expect", "3", "--timeout", "60s", "mart")
 for name in list(f.running):
     f.kill(name)
 
@@ -69,31 +68,26 @@ f.expect("a new start hears of it after a crash of all nodes", has_heard("fresh"
 f.rig.start(2)
 f.rig.ready()
 f.expect("and takes no code", not until(lambda: f.installs("fresh", ""), 3) and not f.seeders())
-says("retire does not lift it", 1, "is revoked", "retire", "mart")
-says("nor would a policy", 0, "no build is to be retired", "retire", "--dry-run", "--keep-last", "0")
-
-says("the operator lifts it", 0, "lifted", "revoke", "--lift", "mart")
-f.expect("the running instance takes code again", until(lambda: f.installs("fresh", "buy") >= METHODS, 60))
-f.expect("as does a new one", f.starts_warm("last", "buy", "--auto-seed"))
-
-# The runbook's way to new code for the same build.
-code, said = waits_for("last")
-f.expect("it is revoked again, by one run that waits", code == 0 and "2 of 2 instances" in said, said)
-before = f.installs("fresh", "")
-says("and purged", 0, "retired the code", "revoke", "--lift", "--purge", "mart")
-f.expect("instances hear of that", until(lambda: f.rig.log("fresh").count("no longer revoked") == 2, 60))
-f.expect("and the old code stays out", not until(lambda: f.installs("fresh", "") > before, 3))
-f.start("next", "--auto-seed", "--name", "mart")
-f.expect("the next start seeds", until(lambda: f.seeders("next"), 60))
+says("no policy takes it", 0, "no build is to be retired", "retire", "--dry-run", "--keep-last", "0")
+says("nothing lifts it", 2, "deploy under a new --name", "revoke", "--lift", "mart")
+says("a retire frees it", 0, "retired", "retire", "mart")
+f.start("last", "--auto-seed", "--name", "mart")
+f.expect("and it stays revoked", has_heard("last") and not until(f.seeders, 3))
+for name in list(f.running):
+    f.kill(name)
 
 # One name for two builds, each with a seeder that no operator knows of.
-f.start("other-heap", "--auto-seed", "--name", "mart", jvm=("-XX:-UseCompressedOops",))
+for name, flag in ("next", "-XX:MaxInlineLevel=14"), ("other-heap", "-XX:-UseCompressedOops"):
+    f.start(name, "--auto-seed", "--name", "mart-2", jvm=(flag,))
 f.send("buy")
 if not (f.is_done("next") and f.is_done("other-heap")):
     broken("nothing was seeded")
-said = f.rig.run("revoke", "--timeout", "60s", "mart")[1]
-f.expect("both are revoked", said.count("(mart)") == 2 and "4 of 4 instances" in said, said)
-says("and purged", 0, "retired the code", "revoke", "--lift", "--purge", "mart")
+code, said = waits_for("next", "2")
+f.expect("both are revoked, by one run that waits", code == 0 and said.count("(mart-2)") == 2, said)
 f.expect("their seeders have stopped", all("seeds no more" in f.rig.log(name) for name in ("next", "other-heap")))
-f.expect("and publish nothing again", not until(lambda: any(b["entries"] for b in f.rig.status()["builds"]), 12, 1))
+for build in f.rig.status()["builds"]:
+    says("each is retired", 0, "retired", "retire", build["fingerprint"])
+f.expect(
+    "and they publish nothing again", not until(lambda: any(b["entries"] for b in f.rig.status()["builds"]), 12, 1)
+)
 f.finish()

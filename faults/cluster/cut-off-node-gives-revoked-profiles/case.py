@@ -54,8 +54,7 @@ def inherited(title, revokes, is_cut):
         assert "cut off" in t.get(2, "/ready")[1], "the node does not say that it is cut off"
     if revokes:
         done = t.admin("revoke", "depot-1")
-        lacks_only_a_count = is_cut and "the revocation is saved, but not every member" in done.stdout + done.stderr
-        assert done.returncode == 0 or lacks_only_a_count, "revoke failed"
+        assert done.returncode == 0, "revoke failed"
     count = seed(t, 2, FAR)
     print(f"== {title}\nexpected: profiles_inherited {'0' if revokes else 'over 0'}\ngot:      {count}", flush=True)
     t.close()

@@ -5,7 +5,7 @@ import time
 from rig import FAR, NEAR, Clients, Rig, case, could_not_run, fingerprint, spawn
 
 
-def comes_back(r, c, build, command, opposite, field, late_cut):
+def comes_back(r, c, build, late_cut):
     c("publish", build, "r", 1, 100)
 
     def asked():
@@ -19,7 +19,7 @@ def comes_back(r, c, build, command, opposite, field, late_cut):
     r.shape(r.members, [FAR], both=False, delay=1.5)
     if not late_cut:
         cut()
-    words = command, "--cache", r.cache(FAR), "--key-file", r.key, fingerprint(build)
+    words = "pin", "--cache", r.cache(FAR), "--key-file", r.key, fingerprint(build)
     first = spawn(r.cli, *words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     while late_cut and first.poll() is None and not all(a > b for a, b in zip(asked(), before)):
         time.sleep(0.02)
@@ -29,28 +29,27 @@ def comes_back(r, c, build, command, opposite, field, late_cut):
         could_not_run("the partition came too late")
     for slot in 0, 1:
         r.routes[FAR, slot].point_at(r.ports[slot])  # What was held up for the majority is lost.
-    second = r.admin(*opposite, fingerprint(build), at=[0, 1])
+    second = r.admin("unpin", fingerprint(build), at=[0, 1])
     r.heal()
     r.ready(*r.members)
     time.sleep(2)
     builds = json.loads(r.admin("status", "--json").stdout)["builds"]
-    (is_set,) = [each[field] for each in builds if each["fingerprint"] == fingerprint(build)]
+    (is_set,) = [each["pinned"] for each in builds if each["fingerprint"] == fingerprint(build)]
     print(
-        f"partition during the {command}:" if late_cut else f"control, partition before the {command}:",
+        "partition during the pin:" if late_cut else "control, partition before the pin:",
         said.strip()[:90],
     )
-    print(f"  then {' '.join(opposite)} gives {second.returncode}: {(second.stdout + second.stderr).strip()}")
-    print(f"  after the heal expected {field} False, got {is_set}")
+    print(f"  then unpin gives {second.returncode}: {(second.stdout + second.stderr).strip()}")
+    print(f"  after the heal expected pinned False, got {is_set}")
     return is_set and second.returncode == 0
 
 
 def main():
     r = Rig(3, proxies=True)
     c = Clients(r, "128m")
-    if comes_back(r, c, "a", "pin", ["unpin"], "pinned", False):
+    if comes_back(r, c, "a", False):
         could_not_run("the control failed")
-    pinned = comes_back(r, c, "b", "pin", ["unpin"], "pinned", True)
-    return comes_back(r, c, "c", "revoke", ["revoke", "--lift"], "revoked", True) or pinned
+    return comes_back(r, c, "b", True)
 
 
 case(main)

@@ -1,3 +1,4 @@
+import json
 import re
 import time
 
@@ -43,9 +44,10 @@ def served_after_revoke(r, c, name, during_a_retire):
     r.heal()
     r.ready(*r.members)
     time.sleep(2)
-    done = r.admin("revoke", "--lift", name)
-    print(f"expected: it is lifted by its name once the nodes have met; got {(done.stdout + done.stderr).strip()}")
-    return got > 0 or "lifted the revocation" not in done.stdout
+    builds = json.loads(r.admin("status", "--json").stdout)["builds"]
+    (stays,) = [each["revoked"] for each in builds if each["fingerprint"] == fingerprint(name)]
+    print(f"expected: it is still revoked once the nodes have met; got {stays}")
+    return got > 0 or not stays
 
 
 def main():

@@ -7,16 +7,16 @@ from votes import retire_by_halves
 def loses(r, c, name, during_a_retire):
     def is_gone(when):
         builds = json.loads(r.admin("status", "--json").stdout)["builds"] if "both" in when else []
-        assert c("publish", name, "*", 1, 100)  # A seeder is still at work.
+        saved = c("publish", name, "*", 1, 100, 3_000)  # A seeder is still at work.
         c("watch", name, name)
         c("booted", name, 3_000)
         got = int(c("count", name)[0])
         c("unwatch", name)
-        print(f"{when}: expected no entry for a start, got {got}")
+        print(f"{when}: expected no entry saved or given to a start, got {len(saved)} and {got}")
         for build in builds:
             if build["fingerprint"] == fingerprint(name):
                 print(f"  expected revoked in the status, got {build['revoked']}")
-        return got > 0
+        return got > 0 or bool(saved)
 
     assert len(c("publish", name, "*", 5, 100)) == 5
     c("name", name, name)
@@ -24,8 +24,8 @@ def loses(r, c, name, during_a_retire):
     if during_a_retire:
         retire_by_halves(r, name)
     r.shape([2], [0, 1, NEAR], cut=True)
-    done = r.admin("revoke", name, "--timeout", "1s", at=[0, 1])
-    if "the revocation is saved" not in done.stderr:
+    done = r.admin("revoke", name, at=[0, 1])
+    if done.returncode:
         could_not_run("the revocation was not saved:", done.stderr)
 
     r.wipe(1)

@@ -6,7 +6,7 @@ from rig import Clients, Rig, case, could_not_run, fingerprint
 def obeys(r, build):
     print(f"{build}: expected 0 from each command")
     statuses = []
-    for command in ["revoke"], ["revoke", "--lift"], ["unpin"], ["retire"]:
+    for command in ["revoke"], ["unpin"], ["retire"]:
         done = r.admin(*command, fingerprint(build))
         statuses.append(done.returncode)
         print(" ", *command, done.returncode, " ".join((done.stdout + done.stderr).split())[:240])

@@ -60,7 +60,7 @@ def revokes(version, during_a_retire):
     states = [rig.get(node, "/ready")[1].strip() for node in (0, 1)]
     if states != ["ready", "ready"]:
         broken(f"the others are {states}")
-    status, said = rig.run("revoke", name)
+    status, said = rig.run("revoke", "--expect", "1", name)
     dropped = until(lambda: "revoked" in rig.log(name), 3)
     print("expected: the other two are ready, so the revocation is saved, and the instance drops the code")
     print(f"got:      revoke {status}, dropped: {dropped}; {said.splitlines()[-1]}", flush=True)
@@ -68,17 +68,16 @@ def revokes(version, during_a_retire):
     rig.start(2)
     if not rig.ready():
         broken("the node did not come back")
-    # Without the dead node's count, revoke cannot exit with 0.
-    is_saved = status == 1 and "1 of 1 instances" in said and "the revocation is saved, but not every member" in said
+    is_saved = status == 0 and "confirmed: 1;" in said
     time.sleep(3)
     rig.spawn(f"late-{version}", "java", "--", *rig.build(version), "300000", "slow")
     stays = until(lambda: "code is revoked" in rig.log(f"late-{version}"), 30)
     print(f"          still revoked once the node is back: {stays}", flush=True)
     if not is_saved:
         return False
-    status, said = rig.run("revoke", "--timeout", "60s", re.search(r"revoked (\w+)", said)[1])
+    status, said = rig.run("revoke", "--expect", "1", "--timeout", "60s", re.search(r"revoked (\w+)", said)[1])
     print(f"          and then revoke {status}; {said.splitlines()[-1]}", flush=True)
-    return dropped and stays and status == 0 and "1 of 1 instances" in said
+    return dropped and stays and status == 0 and "confirmed: 1;" in said
 
 
 if not revokes(1, False):

@@ -12,7 +12,7 @@ def is_warm():
     return "1 of 1 instances are warm" in r.run("status")[1]
 
 
-def fails(title, version, service, meanwhile):
+def fails(title, version, service, meanwhile, *options):
     name = service + "-1"
     r.run("keygen", "--service", service, service + ".key")
     key = {"FLEETWARM_KEY_FILE": f"{r.work}/{service}.key"}
@@ -22,7 +22,7 @@ def fails(title, version, service, meanwhile):
     r.run("retire", name)[0] == 0 or broken("retire failed")
     r.run("java", "--seed", "--name", name, "--", *r.build(version)[:-1], "-Xmx4g", "Shop", "1500", **key)
     meanwhile(instance, key)
-    code, said = r.run("revoke", name)
+    code, said = r.run("revoke", *options, name)
     "revoked " in said or broken(said)
     instance.send_signal(signal.SIGCONT)
     time.sleep(3)
@@ -41,5 +41,5 @@ def freeze(instance, key):
 
 fails("control: the twin is only retired", 1, "shop", lambda instance, key: None) or broken("the control failed")
 right = fails("a seeder without --name has filled it again", 2, "pay", lambda instance, key: r.seed(2, None, **key))
-right &= fails("its instance is frozen during the command", 3, "mart", freeze)
+right &= fails("its instance is frozen during the command", 3, "mart", freeze, "--expect", "1")
 sys.exit(int(not right))

@@ -6,7 +6,7 @@ compile classes "$here/Till.java"
 seed -cp classes Till 3000000
 
 # shellcheck disable=SC2317
-is_revoked() { has_code && "$launcher" revoke case 2>&1 | grep -q '^1 of 1 instances'; }
+is_revoked() { has_code && "$launcher" revoke --expect 1 case >revoked 2>&1; }
 
 method=Till.price
 instance_until is_revoked -Xbatch -XX:+UnlockDiagnosticVMOptions -XX:CompileCommand=PrintInlining,Till::main -cp classes Till 5 3000000

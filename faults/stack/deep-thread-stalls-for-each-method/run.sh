@@ -10,14 +10,15 @@ jvm="$jvm -Xss512k -XX:CompileCommand=quiet -XX:CompileCommand=exclude,Deep::des
 method=H2
 
 is_revoked() {
-  grep -q sleeps got && sleep 3 && "$launcher" revoke case >revoked 2>&1 && sleep 2
+  grep -q sleeps got && sleep 3 && "$launcher" revoke --expect 1 case >revoked 2>&1 && sleep 2
 }
 
 # runs_on TITLE LEVELS: it counts the thread's sleeps, since times depend on the machine's load.
 runs_on() {
+  new_service
+  seed Deep 0 16000
   : >got
   instance_until is_revoked Deep "$2" 2000
-  "$launcher" revoke --lift case >lifted 2>&1 || broken "$(cat lifted)"
   grep -qx 'exit 0' got || broken "$(cat got got.err)"
   echo "== $1"
   echo "expected: under 500 sleeps"
@@ -25,7 +26,6 @@ runs_on() {
   [ "$(sed -n '2s/ .*//p' got)" -lt 500 ]
 }
 
-seed Deep 0 16000
 runs_on 'control: a shallow thread' 0 || broken "the control failed"
 runs_on 'a deep thread' 3400 || wrong=1
 exit "$wrong"

@@ -50,7 +50,7 @@ END
 compile classes Chain.java
 jvm="$jvm -Xss256k -cp classes"
 method=Chain.sum
-is_revoked() { [ -s got ] && has_code && "$launcher" revoke case >revoked 2>&1; }
+is_revoked() { [ -s got ] && has_code && "$launcher" revoke --expect 1 case >revoked 2>&1; }
 
 # walk LEVELS
 walk() {
@@ -62,6 +62,7 @@ walk() {
 seed Chain 5
 walk 5
 control "a short chain"
-"$launcher" revoke --lift case >lifted 2>&1 || broken "$(cat lifted)"
+new_service
+seed Chain 5
 walk 2000
 finish

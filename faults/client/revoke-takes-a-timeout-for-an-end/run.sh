@@ -1,4 +1,0 @@
-#!/bin/sh
-# If a node's kernel gives up on a cut-off instance, the node takes that for its end, and revoke exits with 0 while it runs the code.
-unshare -rn true || exit 2 # Its links are in network namespaces of its own.
-PYTHONPATH=$(dirname "$0")/../../lib/engines exec unshare -rn python3 -B -u "$(dirname "$0")/case.py" "${1:?usage: run.sh FLEETWARM_LAUNCHER}"
