@@ -12,6 +12,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
+import fleetwarm.protocol.Savings;
 import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.time.Duration;
@@ -200,15 +201,24 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */
   public List<Census> census(List<Address> asked) throws InterruptedException {
-    List<Link> chosen = linksTo(asked);
-    Broadcast broadcast = new Broadcast(chosen, new Request.TakeCensus(), Clock.after(timeoutMs));
-    List<Census> censuses = new ArrayList<>();
+    return gather(asked, new Request.TakeCensus(), Census.class);
+  }
+
+  /** Asks them likewise what each build saves. */
+  public List<Savings> savings(List<Address> asked) throws InterruptedException {
+    return gather(asked, new Request.AskSavings(), Savings.class);
+  }
+
+  private <T extends Answer> List<T> gather(List<Address> asked, Request request, Class<T> wanted)
+      throws InterruptedException {
+    Broadcast broadcast = new Broadcast(linksTo(asked), request, Clock.after(timeoutMs));
+    List<T> answers = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Census told) {
-        censuses.add(told);
+      if (event.kind() == Call.Kind.ANSWERED && wanted.isInstance(event.call().answer())) {
+        answers.add(wanted.cast(event.call().answer()));
       }
     }
-    return censuses;
+    return answers;
   }
 
   /**

@@ -15,6 +15,7 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Measurement;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
@@ -64,6 +65,10 @@ class ServiceKeysTest {
               new Request.Nearest(build, Traits.NONE),
               new Request.Bid(build, "", 1, Stance.WATCHING, 0),
               new Request.Inherit(build, "", "Main", ""),
+              new Request.Measure(
+                  build,
+                  new Measurement(
+                      1, Measurement.Group.WARM, 2, 3, 4, new Measurement.Window(5, 6, 7, true))),
               new Request.Publish(build, 0, List.of(), List.of()),
               new Request.Retire(Request.Retire.Step.ASK, build, 0, 0, 0, List.of()));
       assertThat(requests).hasSameSizeAs(Request.OfBuild.class.getPermittedSubclasses());

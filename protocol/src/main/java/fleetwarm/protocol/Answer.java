@@ -23,6 +23,7 @@ public sealed interface Answer
         Confirmations,
         Answer.Retiring,
         Seating,
+        Savings,
         NodeStatus {
   void write(ByteWriter out);
 
@@ -50,6 +51,7 @@ public sealed interface Answer
           case Census.KIND -> Census.read(in);
           case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
+          case Savings.KIND -> Savings.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
     in.expectEnd();

@@ -16,6 +16,9 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** A seeder on the stock JVM that has matured, or is of an earlier release. */
   public static final String SEEDING = "seeding";
 
+  /** It was drawn to take no shared code, so that the warm ones can be compared with it. */
+  public static final String CONTROL = "a control";
+
   /** It has heard that its build is revoked, and runs no shared code. */
   public static final String REVOKED = "revoked, and runs no shared code";
 

@@ -81,6 +81,8 @@ public final class Incoming {
         || request instanceof Request.FetchName
         || request instanceof Request.Report
         || request instanceof Request.Nearest
+        || request instanceof Request.Measure
+        || request instanceof Request.AskSavings
         || (request instanceof Request.Bid bid && bid.stance() == Stance.WATCHING)
         || (request instanceof Request.Members members
             && members.step() == Request.Members.Move.ASK)

@@ -44,6 +44,8 @@ public sealed interface Request {
           case Bid.KIND -> Bid.read(in);
           case Members.KIND -> Members.read(in);
           case Inherit.KIND -> Inherit.read(in);
+          case Measure.KIND -> new Measure(Hash.read(in), Measurement.read(in));
+          case AskSavings.KIND -> new AskSavings();
           default -> throw new MalformedException("no request is of kind " + kind);
         };
     in.expectEnd();
@@ -278,6 +280,27 @@ public sealed interface Request {
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
       out.string(cohort).string(program).string(name);
+    }
+  }
+
+  /** Answered by empty {@link Savings}, also by a node that is not ready. */
+  record Measure(Hash fingerprint, Measurement measurement) implements OfBuild {
+    static final int KIND = 40;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      measurement.write(out);
+    }
+  }
+
+  /** Answered by {@link Savings}, also by a node that is not ready. */
+  record AskSavings() implements Request {
+    static final int KIND = 41;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND);
     }
   }
 

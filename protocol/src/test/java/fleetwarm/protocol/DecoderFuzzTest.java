@@ -47,6 +47,16 @@ class DecoderFuzzTest {
             new Request.ListConfirmations(BUILD),
             new Request.Retire(Request.Retire.Step.HOLD, BUILD, 7, 3, -5, List.of(), true),
             new Request.Status(),
+            new Request.AskSavings(),
+            new Request.Measure(
+                BUILD,
+                new Measurement(
+                    -1,
+                    Measurement.Group.CONTROL,
+                    -2,
+                    3,
+                    4,
+                    new Measurement.Window(5, 6, 7, true))),
             new Request.Retire(Request.Retire.Step.VOTE, BUILD, 7, 3, -5, List.of(1L, 9L)))) {
       byte[] valid = bytes(request::write);
       assertThat(bytes(Request.decode(valid)::write)).isEqualTo(valid);
@@ -56,6 +66,7 @@ class DecoderFuzzTest {
 
   @Test
   void decodeAnswer_damaged_isRefusedCleanly() {
+    Savings.Estimate speed = new Savings.Estimate(0.9, 0.8, 0.95);
     for (Answer answer :
         List.of(
             Answer.Segments.revoked(Cursor.START),
@@ -70,6 +81,15 @@ class DecoderFuzzTest {
                 new NodeStatus.Build(BUILD, 1, 2, 3, 4, 5, BuildNotes.NONE)),
             new Answer.Segments(new byte[] {1}, 4, 60, List.of(new byte[Sealer.NONCE_BYTES])),
             new Answer.Found(List.of(entry), chunks, true),
+            new Savings(
+                List.of(
+                    new Savings.Build(BUILD, 1, 2, 3, null),
+                    new Savings.Build(
+                        BUILD,
+                        9,
+                        8,
+                        7,
+                        new Savings.Figures(true, speed, speed, 1, -2, 3, 4, speed)))),
             new Answer.Nearest(BUILD, "v1", Traits.parse("heap\t2 GB\n")),
             new Census(member, List.of(new Census.Group(BUILD, Census.WARM, 3))),
             new Answer.Acknowledged(member, 2))) {

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       RelayCommand.class,
       StatusCommand.class,
+      SavingsCommand.class,
       MembersCommand.class,
       AwaitCommand.class,
       VouchCommand.class,

@@ -65,6 +65,7 @@ final class Metrics {
           .register(registry);
   private final Map<String, Kind> kinds = new ConcurrentHashMap<>();
   private final Map<String, Gauge> gauges = new HashMap<>();
+  private final SavingsGauges savings = new SavingsGauges(this::gauge);
   private final long startNs = System.nanoTime();
 
   final PlainStarts plainStarts =
@@ -111,6 +112,7 @@ final class Metrics {
     setRoom(now);
     setNotes(status.builds());
     setServices(status.builds(), now.builds());
+    savings.set(now.savings(), status.builds());
     plainStarts.know(
         status.builds().stream().map(FleetGauge::serviceOf).collect(Collectors.toSet()));
     FleetGauge.set(

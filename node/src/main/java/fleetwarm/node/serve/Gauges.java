@@ -2,6 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Savings;
 import java.util.List;
 import java.util.Map;
 
@@ -20,6 +21,7 @@ public record Gauges(
     Fullness fullness,
     List<Census.Group> followers,
     Map<Hash, String> services,
+    Savings savings,
     List<Size> builds) {
   /** What one build holds. Notes do not count as entries. */
   public record Size(Hash fingerprint, long entries, long bytes) {}

@@ -8,6 +8,7 @@ import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.replica.View;
+import fleetwarm.node.savings.Measurements;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -23,6 +24,7 @@ import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
+import fleetwarm.protocol.Savings;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.List;
@@ -65,6 +67,7 @@ public final class Service {
   private final Readings scrapes;
   private final Readings relayed;
   private final Attendance attendance = new Attendance();
+  private final Measurements measurements = new Measurements(Runtime.getRuntime().maxMemory());
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
   private final Semaphore chunkRoom = new Semaphore(MAX_CHUNKS);
@@ -106,6 +109,7 @@ public final class Service {
       noteFollowers();
       usage.save();
       confirmations.forgetOld(shop.nowMs());
+      measurements.forgetOld(shop.nowMs());
       channels.tallies.tend();
       channels.freeDisk();
       logFullness();
@@ -148,6 +152,10 @@ public final class Service {
         shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (request instanceof Request.ListConfirmations asked) {
         listConfirmations(asked.fingerprint(), reply);
+      } else if (request instanceof Request.Measure measure) {
+        measure(measure, reply);
+      } else if (request instanceof Request.AskSavings) {
+        scrapes.answer(reply, () -> measurements.savings(reply.scope()));
       } else if (request instanceof Request.Retire retire) {
         noteFollowers();
         shop.replica().withReplica(replica -> retire(retire, replica, reply));
@@ -194,6 +202,14 @@ public final class Service {
     } else {
       replica.retire(retire, this::status, reply::answer);
     }
+  }
+
+  /** A build that has nothing stored saves nothing, and a reader could make up any number. */
+  private void measure(Request.Measure request, Reply reply) {
+    if (shop.shelf().build(request.fingerprint()).entries() > 0) {
+      measurements.add(request.fingerprint(), request.measurement(), shop.nowMs());
+    }
+    reply.answer(new Savings(List.of()));
   }
 
   private void members(Request.Members request, Reply reply) {
@@ -511,6 +527,7 @@ public final class Service {
         fullness(Scope.ALL),
         attendance.groups(shop.nowMs()),
         attendance.services(),
+        measurements.savings(Scope.ALL),
         shop.shelf().builds().stream().map(this::sizeOf).toList());
   }
 

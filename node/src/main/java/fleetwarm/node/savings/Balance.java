@@ -1,0 +1,64 @@
+package fleetwarm.node.savings;
+
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Measurement;
+import fleetwarm.protocol.Measurement.Group;
+import fleetwarm.protocol.Savings;
+import fleetwarm.protocol.Savings.Estimate;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Turns a build's {@link Verdict} into cores, over the lives of the instances that run now. */
+final class Balance {
+  private final List<Measurement> all;
+  private final int warm;
+  private final int controls;
+  private final int seeders;
+
+  Balance(List<Measurement> all) {
+    this.all = all;
+    warm = count(Group.WARM);
+    controls = count(Group.CONTROL);
+    seeders = count(Group.SEEDER);
+  }
+
+  Savings.Build of(Hash build) {
+    return new Savings.Build(
+        build, warm, controls, seeders, Verdict.of(all).map(this::figures).orElse(null));
+  }
+
+  private Savings.Figures figures(Verdict verdict) {
+    double ageS = Math.max(1, sample(Group.WARM, each -> each.ageMs() / 1e3).mean());
+    double warmCores = warm * sample(Group.WARM, Balance::cores).mean();
+    double seederS = sample(Group.SEEDER, each -> each.lostMs() / 1e3).median();
+    double plainS = sample(Group.CONTROL, each -> each.lostMs() / 1e3).mean();
+    double seederCores = seeders == 0 ? 0 : seeders * (seederS - plainS) / ageS;
+    Estimate speed = verdict.speed();
+    Estimate start = verdict.startSeconds();
+    return new Savings.Figures(
+        verdict.isSlow(),
+        speed,
+        start,
+        (warm + controls) * start.value() / ageS,
+        warmCores * (speed.value() - 1),
+        seederCores,
+        controls * start.value() / ageS,
+        new Estimate(
+            warm * start.value() / ageS + warmCores * (speed.value() - 1) - seederCores,
+            warm * start.low() / ageS + warmCores * (speed.low() - 1) - seederCores,
+            warm * start.high() / ageS + warmCores * (speed.high() - 1) - seederCores));
+  }
+
+  private int count(Group group) {
+    return (int) all.stream().filter(each -> each.group() == group).count();
+  }
+
+  private Sample sample(Group group, ToDoubleFunction<Measurement> figure) {
+    return new Sample(
+        all.stream().filter(each -> each.group() == group).mapToDouble(figure).toArray());
+  }
+
+  private static double cores(Measurement instance) {
+    return (double) instance.window().cpuMs() / Math.max(1, instance.window().lengthMs());
+  }
+}

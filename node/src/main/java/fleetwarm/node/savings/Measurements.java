@@ -1,0 +1,54 @@
+package fleetwarm.node.savings;
+
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Measurement;
+import fleetwarm.protocol.Savings;
+import fleetwarm.protocol.Scope;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** Each running instance's latest measurement. One counts until two more should have come. */
+public final class Measurements {
+  private static final int BYTES_EACH = 300;
+  private static final int PARTS_OF_THE_HEAP = 8;
+  private static final long SLACK_MS = 30_000;
+
+  private record Instance(Hash build, long id) {}
+
+  private record Kept(Hash build, Measurement measurement, long untilMs) {}
+
+  private final Map<Instance, Kept> latest = new ConcurrentHashMap<>();
+  private final long most;
+
+  /** It takes an eighth of this heap at most, and then turns new instances away. */
+  public Measurements(long heapBytes) {
+    most = heapBytes / PARTS_OF_THE_HEAP / BYTES_EACH;
+  }
+
+  public void add(Hash build, Measurement measurement, long nowMs) {
+    Instance instance = new Instance(build, measurement.id());
+    if (latest.size() < most || latest.containsKey(instance)) {
+      long untilMs = nowMs + 2 * Measurement.gapMsAt(measurement.ageMs()) + SLACK_MS;
+      latest.put(instance, new Kept(build, measurement, untilMs));
+    }
+  }
+
+  public void forgetOld(long nowMs) {
+    latest.values().removeIf(kept -> kept.untilMs() < nowMs);
+  }
+
+  public Savings savings(Scope scope) {
+    Map<Hash, List<Measurement>> byBuild =
+        latest.values().stream()
+            .filter(kept -> scope.admits(kept.build()))
+            .collect(
+                Collectors.groupingBy(
+                    Kept::build, Collectors.mapping(Kept::measurement, Collectors.toList())));
+    return new Savings(
+        byBuild.entrySet().stream()
+            .map(build -> new Balance(build.getValue()).of(build.getKey()))
+            .toList());
+  }
+}

@@ -1,0 +1,109 @@
+package fleetwarm.node.savings;
+
+import fleetwarm.protocol.Measurement;
+import fleetwarm.protocol.Measurement.Group;
+import fleetwarm.protocol.Savings.Estimate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How a build's settled warm instances compare with its settled controls. Each instance is first
+ * set against the median of the warm ones that are like it, which takes out the effects of its
+ * cohort and load. All instances of a build have one kind of processor. What is left is compared by
+ * trimmed means, so one lie counts no more than the most extreme honest instance. See
+ * journal/measuring-a-fleet.md.
+ *
+ * @param speed the warm instances' work in a CPU second, as a share of the controls'
+ * @param startSeconds the CPU time that a warm start saves
+ */
+public record Verdict(Estimate speed, Estimate startSeconds) {
+  /** A build is slow if the whole interval of its speed lies below this. */
+  private static final double SLOW = 0.98;
+
+  /** A narrower limit would match busy instances by their speed, and so hide a difference. */
+  private static final double LIKE_LOADS = 1.5;
+
+  private static final int LEAST_ALIKE = 3;
+
+  /** Of each group. More would take long, and hardly narrow an interval. */
+  private static final int MOST = 128;
+
+  /** Student's t for 99%, from two degrees of freedom on. The last stands for all further ones. */
+  private static final double[] T = {
+    9.92, 5.84, 4.60, 4.03, 3.71, 3.50, 3.36, 3.25, 3.17, 3.11, 3.05, 3.01, 2.98, 2.95
+  };
+
+  /** Gives nothing if too few instances are alike. */
+  public static Optional<Verdict> of(Collection<Measurement> all) {
+    List<Measurement> controls = settled(all, Group.CONTROL);
+    List<Measurement> warm = settled(all, Group.WARM);
+    return excess(controls, warm, Verdict::logOfCost)
+        .map(log -> new Estimate(Math.exp(log.value()), Math.exp(log.low()), Math.exp(log.high())))
+        .flatMap(
+            speed ->
+                excess(controls, warm, each -> each.lostMs() / 1e3)
+                    .map(start -> new Verdict(speed, start)));
+  }
+
+  public boolean isSlow() {
+    return speed.high() < SLOW;
+  }
+
+  private static List<Measurement> settled(Collection<Measurement> all, Group group) {
+    return all.stream()
+        .filter(each -> each.group() == group && each.window().isSettled())
+        .filter(each -> each.window().cpuMs() > 0 && each.window().work() > 0)
+        .limit(MOST)
+        .toList();
+  }
+
+  /** By how much a figure is higher among the controls. */
+  private static Optional<Estimate> excess(
+      List<Measurement> controls, List<Measurement> warm, ToDoubleFunction<Measurement> figure) {
+    Sample ofControls = deviations(controls, warm, figure);
+    Sample ofWarm = deviations(warm, warm, figure);
+    if (Math.min(ofControls.size(), ofWarm.size()) < Sample.LEAST) {
+      return Optional.empty();
+    }
+    int freedom = Math.min(ofControls.kept(), ofWarm.kept()) - 1;
+    double error = Math.sqrt(ofControls.varianceOfMean() + ofWarm.varianceOfMean());
+    double margin = T[Math.min(freedom - 2, T.length - 1)] * error;
+    double excess = ofControls.mean() - ofWarm.mean();
+    return Optional.of(new Estimate(excess, excess - margin, excess + margin));
+  }
+
+  /** Leaves out each instance that too few warm ones are like. */
+  private static Sample deviations(
+      List<Measurement> instances, List<Measurement> warm, ToDoubleFunction<Measurement> figure) {
+    return new Sample(
+        instances.stream()
+            .mapMultiToDouble(
+                (one, deviations) -> {
+                  Sample alike =
+                      new Sample(
+                          warm.stream()
+                              .filter(other -> areAlike(one, other))
+                              .mapToDouble(figure)
+                              .toArray());
+                  if (alike.size() >= LEAST_ALIKE) {
+                    deviations.accept(figure.applyAsDouble(one) - alike.median());
+                  }
+                })
+            .toArray());
+  }
+
+  private static boolean areAlike(Measurement one, Measurement other) {
+    double ratio = load(one) / load(other);
+    return one.kind() == other.kind() && ratio < LIKE_LOADS && ratio > 1 / LIKE_LOADS;
+  }
+
+  private static double load(Measurement instance) {
+    return (double) instance.window().work() / instance.window().lengthMs();
+  }
+
+  private static double logOfCost(Measurement instance) {
+    return Math.log((double) instance.window().cpuMs() / instance.window().work());
+  }
+}

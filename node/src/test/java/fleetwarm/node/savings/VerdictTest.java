@@ -1,0 +1,94 @@
+package fleetwarm.node.savings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import fleetwarm.protocol.Measurement;
+import fleetwarm.protocol.Measurement.Group;
+import fleetwarm.protocol.Measurement.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VerdictTest {
+  private static final int FLEETS = 1_000;
+
+  private static int count(int controls, double speed, boolean busy, Predicate<Verdict> test) {
+    SimFleet fleet = new SimFleet(controls);
+    fleet.isSaturated = busy;
+    long count =
+        IntStream.range(0, FLEETS)
+            .mapToObj(each -> Verdict.of(fleet.reports(100, controls, speed)))
+            .filter(verdict -> verdict.filter(test).isPresent())
+            .count();
+    return (int) count;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8, 16})
+  void soundFleets_withUnevenLoad_hardlyEverRaiseAnAlarm(int controls) {
+    assertThat(count(controls, 1, false, Verdict::isSlow)).isLessThanOrEqualTo(FLEETS / 500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "8, 0.8, false, 900",
+    "16, 0.8, false, 990",
+    "16, 0.9, false, 900",
+    "16, 0.8, true, 990"
+  })
+  void slowFleets_areFound(int controls, double speed, boolean busy, int least) {
+    assertThat(count(controls, speed, busy, Verdict::isSlow)).isGreaterThanOrEqualTo(least);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intervals_holdTheTruth(boolean busy) {
+    assertThat(count(16, 0.9, busy, each -> each.speed().low() < 0.9 && each.speed().high() > 0.9))
+        .isGreaterThan(FLEETS * 97 / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WARM, 1e-4", "WARM, 1e4", "CONTROL, 1e-4", "CONTROL, 1e4"})
+  void liar_swaysNoVerdict(Group group, double factor) {
+    for (double speed : List.of(0.8, 1.0)) {
+      SimFleet fleet = new SimFleet(7);
+      for (int i = 0; i < 50; i++) {
+        List<Measurement> all = fleet.reports(100, 16, speed);
+        Window lie = new Window(SimFleet.WINDOW_MS, (long) (150_000 * factor), 150_000, true);
+        all.add(new Measurement(0, group, 0, Long.MAX_VALUE, Long.MAX_VALUE, lie));
+        Verdict verdict = Verdict.of(all).orElseThrow();
+        assertThat(verdict.isSlow()).isEqualTo(speed < 1);
+        assertThat(verdict.speed().value()).isCloseTo(speed, within(0.05));
+        assertThat(verdict.startSeconds().value()).isCloseTo(40, within(3.0));
+      }
+    }
+  }
+
+  @Test
+  void fourControls_areTooFew() {
+    assertThat(Verdict.of(new SimFleet(1).reports(100, 4, 0.5))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 100, true, true",
+    "1, 100, true, false",
+    "0, 200, true, false",
+    "0, 100, false, false"
+  })
+  void controls_countOnlyIfSettledAndLikeTheWarm(
+      long kind, long work, boolean isSettled, boolean count) {
+    List<Measurement> all = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      all.add(new Measurement(i, Group.WARM, 0, 9, 9, new Window(9, 9, 100, true)));
+      all.add(new Measurement(i, Group.CONTROL, kind, 9, 9, new Window(9, 9, work, isSettled)));
+    }
+    assertThat(Verdict.of(all).isPresent()).isEqualTo(count);
+  }
+}

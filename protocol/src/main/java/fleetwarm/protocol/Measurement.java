@@ -1,0 +1,56 @@
+package fleetwarm.protocol;
+
+import fleetwarm.codec.ByteReader;
+import fleetwarm.codec.ByteWriter;
+
+/**
+ * What one instance has measured of itself. It holds only numbers, and replaces the instance's
+ * earlier ones.
+ *
+ * @param id drawn by the instance
+ * @param kind equal among instances that have the same cohort and unit of work
+ * @param lostMs the CPU time that its start took beyond what that work takes once settled
+ */
+public record Measurement(long id, Group group, long kind, long ageMs, long lostMs, Window window) {
+  private static final long SHORTEST_WINDOW_MS = 5_000;
+  private static final long LONGEST_WINDOW_MS = 600_000;
+
+  /** The order is part of the format. */
+  public enum Group {
+    /** It takes all the shared code that it can. */
+    WARM,
+    /** It was drawn to take none. */
+    CONTROL,
+    SEEDER
+  }
+
+  /**
+   * The latest stretch of an instance's life.
+   *
+   * @param work in requests, or in bytes written
+   * @param isSettled whether the instance had work, and its compilers had all but none
+   */
+  public record Window(long lengthMs, long cpuMs, long work, boolean isSettled) {}
+
+  /** How long after a measurement at this age the next one comes. */
+  public static long gapMsAt(long ageMs) {
+    return Math.min(Math.max(ageMs / 2, SHORTEST_WINDOW_MS), LONGEST_WINDOW_MS);
+  }
+
+  static Measurement read(ByteReader in) {
+    Group[] groups = Group.values();
+    return new Measurement(
+        in.unsigned(),
+        groups[in.below(groups.length)],
+        in.unsigned(),
+        in.natural(),
+        in.natural(),
+        new Window(in.natural(), in.natural(), in.natural(), Fields.readFlag(in)));
+  }
+
+  void write(ByteWriter out) {
+    out.unsigned(id).unsigned(group.ordinal()).unsigned(kind).unsigned(ageMs).unsigned(lostMs);
+    out.unsigned(window.lengthMs).unsigned(window.cpuMs).unsigned(window.work);
+    Fields.writeFlag(out, window.isSettled);
+  }
+}
