@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasJoinedChain whether C2 has replaced a chain of a builder's calls by code of its own
  * @param computesNans whether it goes on with a NaN somewhere, as this JVM has met one there
  * @param triesVectors whether it has no tests for NaN where those might keep C2 from using vectors
+ * @param hasVectors whether C2 has turned a loop into one over vectors
  * @param address where the code was put
  * @param parts a copy of each of an {@link Image}'s parts, as it was there
  * @param parsed each method whose instructions C2 parsed, in the order that it met them
@@ -37,6 +38,7 @@ public record Compilation(
     boolean hasJoinedChain,
     boolean computesNans,
     boolean triesVectors,
+    boolean hasVectors,
     long address,
     byte[][] parts,
     List<Parsed> parsed,
@@ -76,11 +78,6 @@ public record Compilation(
   /** Tells whether it reaches memory as {@code Unsafe} does, which may be a mapped file's. */
   public boolean hasUnsafeAccess() {
     return (parts[Image.BLOB][Unpublished.CODE_FLAGS] & Unpublished.CODE_HAS_UNSAFE_ACCESS) != 0;
-  }
-
-  /** Tells whether it computes with vectors of AVX's width. */
-  public boolean hasVectors() {
-    return (parts[Image.BLOB][Unpublished.CODE_FLAGS] & Unpublished.CODE_HAS_WIDE_VECTORS) != 0;
   }
 
   /** Tells whether it is for entering a running loop, and not for calls. */

@@ -80,6 +80,8 @@ final class Hooks {
     new Corrections(detours, key).install();
     markClassBases();
     noteLookalikes();
+    noteVectors(Hook.LOAD_OF_VECTOR_LOOP);
+    noteVectors(Hook.STORE_OF_VECTOR_LOOP);
     long allocate = Detours.callee(Hook.MEMORY_OF_MAPS);
     detours.redirect(Hook.MEMORY_OF_MAPS, zeroing(allocate));
     long malloc = Detours.callee(Hook.MEMORY_OF_SCOPES);
@@ -129,6 +131,7 @@ final class Hooks {
     p.store(trace, Trace.HAS_JOINED_CHAIN, Word.ZERO);
     p.store(trace, Trace.COMPUTES_NANS, Word.ZERO);
     p.store(trace, Trace.TRIES_VECTORS, Word.ZERO);
+    p.store(trace, Trace.HAS_VECTORS, Word.ZERO);
     if (Make.LISTS_INLINED_ON_REQUEST) {
       p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
     }
@@ -299,6 +302,21 @@ final class Hooks {
     p.mark(go);
     p.give(p.call(original, p.argument(0), p.argument(1), number));
     detours.redirect(Hook.LONG_IN_CODE, p.finish());
+  }
+
+  /**
+   * Notes that C2 vectorizes a loop. The code's own flag for wide vectors would not tell: with
+   * AVX-512, each short copy or comparison of a text sets it too.
+   */
+  private void noteVectors(String hook) {
+    Procedure p = new Procedure();
+    Label go = p.label();
+    Word trace = p.call(GET, key);
+    p.jumpIfZero(trace, go);
+    p.store(trace, Trace.HAS_VECTORS, Word.ONE);
+    p.mark(go);
+    p.passTo(Detours.callee(hook));
+    detours.redirect(hook, p.finish());
   }
 
   /** The gaps between tables would otherwise carry what the memory held before. */

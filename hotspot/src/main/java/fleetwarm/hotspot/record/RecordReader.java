@@ -95,6 +95,7 @@ final class RecordReader {
         Raw.word(trace + Trace.HAS_JOINED_CHAIN) != 0,
         Raw.word(trace + Trace.COMPUTES_NANS) != 0,
         Raw.word(trace + Trace.TRIES_VECTORS) != 0,
+        Raw.word(trace + Trace.HAS_VECTORS) != 0,
         address,
         parts,
         parsed,

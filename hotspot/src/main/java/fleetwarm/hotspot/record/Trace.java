@@ -39,8 +39,11 @@ final class Trace {
   /** Not 0 if it lacks one so that C2 could use vectors. */
   static final int TRIES_VECTORS = 152;
 
+  /** Not 0 if C2 has turned a loop into one over vectors. */
+  static final int HAS_VECTORS = 160;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
-  static final int REFERENCES = 160;
+  static final int REFERENCES = 176;
 
   static final int ROW = 16;
   static final int MAX_REFERENCES = 1 << 14;

@@ -401,6 +401,11 @@ public final class Description {
             + " <_ZN17CompilationPolicy24method_back_branch_event"
             + " <_ZN17CompilationPolicy5eventE"
             + " _ZN17CompilationPolicy19compile_if_required";
+    public static final String LOAD_OF_VECTOR_LOOP =
+        "_ZN14LoadVectorNode4makeEiP4NodeS1_S1_PK7TypePtrj9BasicTypeN8LoadNode17ControlDependencyE"
+            + " _ZN9SuperWord6outputE";
+    public static final String STORE_OF_VECTOR_LOOP =
+        "_ZN15StoreVectorNode4makeEiP4NodeS1_S1_PK7TypePtrS1_j" + " _ZN9SuperWord6outputE";
     public static final String UNLINKING =
         "_ZN6Method11unlink_codeEP14CompiledMethod"
             + " _ZN7nmethod16make_not_entrantE"

@@ -426,6 +426,12 @@ public final class Description {
             + " <_ZN17CompilationPolicy5eventE"
             + " _ZN17CompilationPolicy19compile_if_required"
             + " _ZN17CompilationPolicy19maybe_compile_early";
+    public static final String LOAD_OF_VECTOR_LOOP =
+        "_ZN14LoadVectorNode4makeEiP4NodeS1_S1_PK7TypePtrj9BasicTypeN8LoadNode17ControlDependencyE"
+            + " _ZNK24VTransformLoadVectorNode5applyE";
+    public static final String STORE_OF_VECTOR_LOOP =
+        "_ZN15StoreVectorNode4makeEiP4NodeS1_S1_PK7TypePtrS1_j"
+            + " _ZNK25VTransformStoreVectorNode5applyE";
     public static final String UNLINKING =
         "_ZN6Method11unlink_codeEP7nmethod"
             + " _ZN7nmethod16make_not_entrantE"
