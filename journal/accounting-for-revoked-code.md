@@ -1,5 +1,7 @@
 # Accounting for revoked code
 
+[A final revocation](final-revocation.md) has since replaced the lifts, the purges and the count of silent instances.
+
 **Problem.** Model testers found many ways in which [`revoke`](revoking.md) passed while the code ran on, or purged code came back. Most had one of two causes. The count took silence for absence, and a purge erased the only sign of the revocation.
 
 ## A count that outlasts a purge

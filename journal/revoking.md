@@ -1,5 +1,7 @@
 # Revoking a build's code
 
+[A final revocation](final-revocation.md) has since replaced the lifts, the purges and the count of silent instances.
+
 **Problem.** Only a restart took bad code out of an instance. `retire` empties the cache, but instances keep what they run, and a seeder publishes it again.
 
 **Decision.** A revocation is a note whose number is odd, as a pin is. So it is saved, replicated and recovered by the code that does that for entries, and a lift

@@ -1,4 +1,4 @@
-# A brief instance behind a proxy fails `revoke` (open)
+# A brief instance behind a proxy fails `revoke`
 
 **Found by** two model testers, as a regression.
 
@@ -8,4 +8,4 @@
 
 **What failed.** Taking the end of a client's first poll for its end. [`revoke` then missed an instance with code](proxy-dies-after-the-first-pack.md). A goodbye to nodes that have not answered would delay each exit beside a dead cache.
 
-**Test.** `faults/client/brief-instance-behind-a-proxy-fails-revoke`, an expected failure.
+**Fix.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A seeder that ran during a purge must be restarted.
 
-**Test.** `faults/cluster/chosen-seeder-publishes-after-a-purge`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** The time between two boots, and up to ten minutes before it, does not count. If all nodes reboot, a client that started that soon after a purge and has had no answer yet drops what it had queued. Each node commits a note every ten minutes.
 
-**Test.** `faults/client/corrected-clock-lets-purged-code-back`, which failed without the fix for its tester. `PurgeDatesTest` has the reboot.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

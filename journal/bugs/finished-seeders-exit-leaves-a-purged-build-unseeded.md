@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/seeding/finished-seeders-exit-leaves-a-purged-build-unseeded`, which failed without the fix for its tester.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -12,4 +12,4 @@
 
 **Limits.** By reading, a reset still comes if the cut falls between the first request on a new connection and its answer, or if the client closes for a full heap during the cut.
 
-**Test.** `faults/client/healed-cut-ends-a-frozen-instance`, which failed before.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

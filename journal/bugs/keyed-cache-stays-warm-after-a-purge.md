@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/client/keyed-cache-stays-warm-after-a-purge`, which failed without the fix.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

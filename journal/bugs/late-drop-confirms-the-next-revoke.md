@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/client/late-drop-confirms-the-next-revoke`, which failed without the fix for its tester, and `RevokingTest`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

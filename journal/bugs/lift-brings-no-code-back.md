@@ -10,4 +10,4 @@
 
 **Cost.** One download for each instance, as on the stock JVM.
 
-**Test.** `faults/client/lift-brings-no-code-back`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Such a service takes no code until it has 2 MB free.
 
-**Test.** `faults/agent/lift-ends-a-service-with-a-tight-heap`. It also fills the agent's room now, and still fails, with the status 3, if the trial allocation is put back.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** One more download.
 
-**Test.** `faults/client/lifted-revoke-leaves-a-hole-in-the-pack`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** If such an instance of a retired build moves to another node during the revocation, it is still doubted.
 
-**Test.** `faults/cluster/old-jvm-is-taken-for-a-keyed-cache`, which failed without the fix for its tester.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

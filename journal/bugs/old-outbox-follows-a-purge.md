@@ -10,4 +10,4 @@
 
 **Cost.** An old client that ran before the purge saves nothing until it is restarted. Its first batch after a purge may take a second attempt. One that never had a pack before the purge looks like a new one, and [is not stopped](unanswered-old-client-publishes-after-a-purge.md).
 
-**Test.** `faults/client/old-outbox-follows-a-purge`, which failed without the fix.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

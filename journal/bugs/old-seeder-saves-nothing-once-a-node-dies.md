@@ -10,4 +10,4 @@
 
 **Cost.** One small note for each start of such a client with a key that may publish. A retire drops the passes.
 
-**Test.** `faults/client/old-seeder-saves-nothing-once-a-node-dies`, which failed without the fix for its tester.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

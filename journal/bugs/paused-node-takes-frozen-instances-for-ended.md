@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/client/paused-node-takes-frozen-instances-for-ended`, which failed without the fix for its tester.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

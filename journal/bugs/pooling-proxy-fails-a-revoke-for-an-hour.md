@@ -10,4 +10,4 @@
 
 **Cost.** Behind such a proxy a frozen instance is forgotten as before. One that ends on a pooled connection which nobody else has used still counts as silent.
 
-**Test.** `faults/client/pooling-proxy-fails-a-revoke-for-an-hour`, which failed without the fix for its tester.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Its two cases are open again.
 
-**Test.** `faults/client/proxy-dies-after-the-first-pack`.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

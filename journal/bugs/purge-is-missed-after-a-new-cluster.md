@@ -10,4 +10,4 @@
 
 **Cost.** A client that moves to a cluster which has ever purged its build drops its code once, and stops seeding.
 
-**Test.** `faults/client/purge-is-missed-after-a-new-cluster`, which failed without the fix.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

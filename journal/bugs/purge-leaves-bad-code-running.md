@@ -10,4 +10,4 @@
 
 **Cost.** A purge raises the epoch to the next million.
 
-**Test.** `faults/cluster/purge-leaves-bad-code-running`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A purge that is repeated exits with 1.
 
-**Test.** `faults/cluster/purge-passes-and-purges-nothing`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

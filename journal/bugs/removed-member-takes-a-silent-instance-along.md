@@ -1,4 +1,4 @@
-# A removed member takes a silent instance along (open)
+# A removed member takes a silent instance along
 
 **Found by** a model tester.
 
@@ -6,6 +6,4 @@
 
 **Cause.** Only an instance's own node has it on its roll, as [at a restart](revoke-forgets-a-silent-instance-at-a-restart.md).
 
-**Fix.** None was built, for lack of time. The members would have to share their rolls, which takes a new message.
-
-**Test.** `faults/client/removed-member-takes-a-silent-instance-along`, which is expected to fail.
+**Fix.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -1,4 +1,4 @@
-# After a cut, a node's restart makes `revoke` count an instance that has ended (open)
+# After a cut, a node's restart makes `revoke` count an instance that has ended
 
 **Found by** a model that tested 8ede359a. Its parent passes the case.
 
@@ -8,6 +8,4 @@
 
 Since ababee9c the same happens without a restart if 33,000 other clients end at both nodes: the lost sighting stays, and the end is crowded out. That ran once, and has no case.
 
-**Fix.** None was tried. A client that has returned could poll the first node once more, and reset that connection.
-
-**Test.** `faults/client/restart-after-a-cut-fails-revoke`, which is expected to fail.
+**Fix.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None. A revocation that really was late can still come back, as its page says.
 
-**Test.** `faults/cluster/retire-revives-a-lifted-revocation`, which failed without the fix for its tester.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -1,4 +1,4 @@
-# A node's restart hides a silent instance from `revoke` (open)
+# A node's restart hides a silent instance from `revoke`
 
 **Found by** a model, by reading.
 
@@ -10,4 +10,4 @@
 
 To a node that returns, an instance that has ended meanwhile and one that is frozen look the same. So a stored roll trades this bug for an hour of false failures after ordinary restarts. Storing only those that are already known to be silent would narrow the bug, but not pass this case. That was not built.
 
-**Test.** `faults/client/revoke-forgets-a-silent-instance-at-a-restart`, which is expected to fail.
+**Fix.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** For an hour after a host has died, or a hung instance that its node had given up was killed, `revoke` of its build exits with 1 and says why. By reading, so it does after an instance's heap was full for over two minutes, since that comes back under a new id. A node keeps up to 32,768 records of ended instances.
 
-**Test.** `faults/client/revoke-forgets-a-silent-instance`, which failed without the fix, and `MusterTest`.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -1,4 +1,4 @@
-# `revoke` misses a program whose `Sharing` is closed (open)
+# `revoke` misses a program whose `Sharing` is closed
 
 **Found by** a model, by reading.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `close` ends the connection as an exit does, and discards nothing.
 
-**Fix.** None was built. Any thread may call `close`, but only the runtime's own may discard code. To count each closed client as running would fail `revoke` after every orderly exit.
+**Fix.** `close` bars cached code and wakes the runtime, whose own thread discards that code in its next `work`. A program that closes its `Sharing` early so loses its warmth.
 
-**Test.** `faults/client/revoke-misses-a-closed-sharing`, which is expected to fail.
+**Test.** `faults/client/revoke-misses-a-closed-sharing`, and `GateTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** Behind a proxy an exit takes up to 120 ms more. `revoke` exits with 1 for an hour, or until `--ended`, for an instance that was killed behind a proxy, or that ended while it was out of touch or out of heap. Each request is about 35 bytes longer.
 
-**Test.** `faults/client/revoke-takes-a-closed-connection-for-an-end`, which failed without the fix, and `MusterTest`.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** If a node's C library translates its messages, a reset that a write meets is not recognized, and `revoke` counts that instance for an hour. A read's words are Java's own.
 
-**Test.** `faults/client/revoke-takes-a-timeout-for-an-end`, which failed before.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

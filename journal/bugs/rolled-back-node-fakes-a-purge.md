@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/client/rolled-back-node-fakes-a-purge`, which failed without the fix for its tester.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `faults/client/save-brings-purged-code-back`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

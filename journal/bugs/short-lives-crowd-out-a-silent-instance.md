@@ -10,4 +10,4 @@
 
 **Cost.** At over nine ends a second, a node may drop an instance's end while another still has it as lost. `revoke` then exits with 1 until the hour is over.
 
-**Test.** `faults/client/short-lives-crowd-out-a-silent-instance`, which failed before, and `SightingsTest`.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

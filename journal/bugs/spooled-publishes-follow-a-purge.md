@@ -10,4 +10,4 @@
 
 **Cost.** Such a program saves nothing after a purge until it is restarted.
 
-**Test.** `faults/client/spooled-publishes-follow-a-purge`, which failed without the fix.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -4,4 +4,4 @@ Another model tester found [this bug](paused-node-takes-frozen-instances-for-end
 
 **Cost.** That entry names none. It was not measured.
 
-**Test.** `faults/client/stalled-node-ends-a-silent-instance` is that tester's case, and failed for it without the fix.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

@@ -6,4 +6,4 @@ No tester found this. A model wrote the case to keep a change from bringing it. 
 
 **Cost.** The case has no fix of its own, and so no cost.
 
-**Test.** `faults/client/start-in-an-outage-after-a-purge-saves-nothing`.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

@@ -10,4 +10,4 @@
 
 **Cost.** The system's part of a tool's error is now in English, like the rest of it.
 
-**Test.** `faults/client/translated-reset-fails-revoke`, which the tester saw fail without the fix.
+**Since then.** The case went together with the count of instances that have not confirmed; see [a final revocation](../final-revocation.md).

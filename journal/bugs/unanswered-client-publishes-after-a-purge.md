@@ -10,4 +10,4 @@
 
 **Cost.** One more round trip before such a client's first save, only for a build that was ever purged.
 
-**Test.** `faults/client/unanswered-client-publishes-after-a-purge`, which failed without the fix. `faults/client/start-in-an-outage-after-a-purge-saves-nothing` shows that younger code is still saved.
+**Since then.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

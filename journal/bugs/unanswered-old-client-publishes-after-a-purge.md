@@ -1,4 +1,4 @@
-# An unanswered client of 5a990681 publishes after a purge (open)
+# An unanswered client of 5a990681 publishes after a purge
 
 **Found by** a model, by reading.
 
@@ -6,6 +6,4 @@
 
 **Cause.** It sends the same requests as a client of that release that began after the purge: they carry no time of its start.
 
-**Fix.** No fix was built. Nodes could only refuse all clients of that release after a purge, which leaves their build cold for good, and `client/old-outbox-follows-a-purge` forbids that.
-
-**Test.** `faults/client/unanswered-old-client-publishes-after-a-purge`, which is expected to fail.
+**Fix.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

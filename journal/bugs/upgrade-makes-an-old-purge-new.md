@@ -1,4 +1,4 @@
-# upgrade-makes-an-old-purge-new (open)
+# upgrade-makes-an-old-purge-new
 
 **Found by** a model.
 
@@ -14,6 +14,4 @@ Shows: `await` fails with "not all of its code could be saved", and the seeder's
 
 Cause: `PurgeDates.ageMs` takes a purge without a date for one at the odometer's zero, which is the upgraded node's start. That errs on the safe side.
 
-**Fix.** None yet.
-
-**Test.** `faults/client/upgrade-makes-an-old-purge-new`, which is expected to fail.
+**Fix.** The case went together with lifts and purges; see [a final revocation](../final-revocation.md).

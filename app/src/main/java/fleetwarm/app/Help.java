@@ -29,7 +29,7 @@ final class Help {
         retire    Remove a build's entries.
         expire    Retire each service's old builds, by a policy.
         pin       Keep a build from being retired. 'unpin' undoes it.
-        revoke    Take a build's shared code out of all running instances, or lift that.
+        revoke    Take a build's shared code out of all running instances, for good.
         keygen    Create a fleet key.
 
       Other
