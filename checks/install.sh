@@ -1,5 +1,5 @@
 # shellcheck shell=sh
-# Installs the programs that the checks need, and exports JAVA25_HOME, JAVA21_HOME, OTHER_JDK, OTHER_JDKS, KUBERNETES_BIN and PROMTOOL.
+# Installs the programs that the checks need, and exports JAVA25_HOME, JAVA21_HOME, OTHER_JDK, OTHER_JDKS, KUBERNETES_BIN, PROMTOOL and NGINX.
 
 sudo=
 [ "$(id -u)" = 0 ] || sudo=sudo
@@ -61,13 +61,15 @@ if [ -z "${KUBERNETES_BIN-}" ]; then
 fi
 export OTHER_JDK OTHER_JDKS KUBERNETES_BIN
 
-# Debian's package is only unpacked, as installing it would start a server.
-if [ -z "${PROMTOOL-}" ]; then
-  PROMTOOL=$cache/prometheus/usr/bin/promtool
-  [ -x "$PROMTOOL" ] || (
-    mkdir -p "$cache/prometheus" && cd "$cache/prometheus" || exit
-    apt-get download -qq prometheus || { $sudo apt-get update -qq && apt-get download -qq prometheus; }
-    dpkg-deb --extract prometheus_*.deb .
-  )
-fi
-export PROMTOOL
+# unpacked PACKAGE FILE: prints that file of a Debian package. Installing the package would start a server.
+unpacked() (
+  mkdir -p "$cache/$1" && cd "$cache/$1" || exit
+  if [ ! -x "$2" ]; then
+    apt-get download -qq "$1" || { $sudo apt-get update -qq && apt-get download -qq "$1"; }
+    dpkg-deb --extract "$1"_*.deb .
+  fi >&2
+  echo "$PWD/$2"
+)
+[ -n "${PROMTOOL-}" ] || PROMTOOL=$(unpacked prometheus usr/bin/promtool)
+[ -n "${NGINX-}" ] || NGINX=$(unpacked nginx usr/sbin/nginx)
+export PROMTOOL NGINX
