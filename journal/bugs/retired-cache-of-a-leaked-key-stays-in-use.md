@@ -6,6 +6,8 @@
 
 **Cause.** A start and `--fetch` heed only a revocation or a purge, and the steps asked for neither.
 
+**At first.** None was tried in the code. The steps now have the operator empty those folders, and say what to do with pinned and revoked builds.
+
 **Test.** `faults/aot/retired-cache-of-a-leaked-key-stays-in-use`, which is expected to fail.
 
 **Fix.** `--aot` was [deleted](../one-way-in.md), and this case with it.
