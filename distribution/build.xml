@@ -39,8 +39,6 @@
       <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
     </copy>
     <!-- By these the launcher knows a copy that was cut short, which would stop the JVM. -->
-    <note-length file="lib/hotspot/agent.jar"/>
-    <note-length file="lib/hotspot/boot/agent.jar"/>
     <note-length file="lib/hotspot/heap.so"/>
     <note-length file="lib/hotspot/heap.so.21"/>
     <note-length file="lib/hotspot/start.so"/>

@@ -135,16 +135,9 @@
                   <tool classname="fleetwarm.hotspot.packaging.PrivateNames">
                     <arg file="${project.build.directory}/agent"/>
                   </tool>
-                  <jar destfile="${lib}/agent.jar" compress="false" basedir="${project.build.directory}/agent">
+                  <jar destfile="${lib}/agent.jar" compress="false" basedir="${project.build.directory}/agent" includes="**/NamedAgent.class">
                     <manifest>
-                      <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
-                    </manifest>
-                  </jar>
-                  <!-- With this one the JVM finds the agent without a search of the class path. -->
-                  <jar destfile="${lib}/boot/agent.jar" compress="false">
-                    <manifest>
-                      <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.Agent"/>
-                      <attribute name="Boot-Class-Path" value="../agent.jar"/>
+                      <attribute name="Premain-Class" value="fleetwarm.hotspot.agent.NamedAgent"/>
                     </manifest>
                   </jar>
                   <tool classname="fleetwarm.hotspot.packaging.StartLibrary">

@@ -1,5 +1,5 @@
 #!/bin/sh
-# A child inherits JDK_JAVA_OPTIONS, with --seed and the deploy's name.
+# A child inherits its parent's variables, with --seed and the deploy's name.
 export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Service.java"
@@ -8,8 +8,7 @@ plain -cp classes Service
 echo "await fails" >>expected
 home=${launcher%/*}
 [ -d "$home/lib" ] || home=$home/target/fleetwarm
-JDK_JAVA_OPTIONS="@$home/conf/java.options @$home/conf/seeder.options \
--javaagent:$home/lib/hotspot/agent.jar=--seed;--batch;--program=*;--name=v1" "$bin/java" -cp classes Service >got
+LD_PRELOAD=$home/lib/libfleetwarm.so FLEETWARM_OPTIONS='--seed --batch --program * --name v1' "$bin/java" -cp classes Service >got
 echo "exit $?" >>got
 if "$launcher" await --name v1 --timeout 2s; then echo "await passes"; else echo "await fails"; fi | tail -1 >>got
 compare "a seeder that starts a helper JVM"

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Through JDK_JAVA_OPTIONS, a property for jars that main sets is lost.
+# Through a variable, or beside an archive of classes, a property for jars that main sets is lost.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/hello.sh"
 cat >Version.java <<'END'
@@ -14,6 +14,10 @@ compile classes Version.java
 plain -cp classes Version
 try 'control: the launcher' "$launcher" java -- $jvm -cp classes Version
 end_of_control
-try 'the variable' env JDK_JAVA_OPTIONS="@$installed/conf/java.options -agentlib:instrument=$installed/lib/hotspot/agent.jar" \
-  "$bin/java" $jvm -cp classes Version
+try 'the variable' env LD_PRELOAD="$installed/lib/libfleetwarm.so" "$bin/java" $jvm -cp classes Version
+"$bin/java" $jvm -Xshare:dump -XX:SharedArchiveFile=own.jsa >dump.log 2>&1 || broken "$(cat dump.log)"
+set -- -Xshare:on -XX:SharedArchiveFile=own.jsa -cp classes Version
+plain "$@"
+try 'an archive of classes' "$launcher" java -- $jvm "$@"
+try 'both' env LD_PRELOAD="$installed/lib/libfleetwarm.so" "$bin/java" $jvm "$@"
 finish

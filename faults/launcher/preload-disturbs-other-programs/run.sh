@@ -38,12 +38,12 @@ cp -R "$installed/conf" "$installed"/lib/portable/* .
 both 'beside the portable scripts' 1 "$bin/java" $jvm -jar app.jar
 
 cp "$installed/fleetwarm" . && cp -R "$installed/lib/hotspot" lib
-for file in conf/java.options lib/hotspot/boot/agent.jar; do
+for file in conf/java.options lib/hotspot/start.so; do
   mv $file away
   both "without $file" 1 "$bin/java" $jvm -cp app.jar Hello
   mv away $file
 done
-for file in lib/hotspot/agent.jar lib/hotspot/heap.so; do
+for file in lib/hotspot/start.so lib/hotspot/heap.so; do
   truncate -s 100 $file
   both "$file is cut short" 1 "$bin/java" $jvm -cp app.jar Hello
   cp "$installed/$file" $file

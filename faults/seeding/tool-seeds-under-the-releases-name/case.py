@@ -11,11 +11,10 @@ home += "/target/fleetwarm" if os.path.exists(home + "/pom.xml") else ""
 
 
 def trial(version, name, exported):
-    """A seeder starts by the fourth way in, and gets no traffic. The operator looks at it, and waits."""
+    """A seeder starts through LD_PRELOAD, and gets no traffic. The operator looks at it, and waits."""
     way = {
-        "JDK_JAVA_OPTIONS": '"@%s/conf/java.options" "@%s/conf/seeder.options" '
-        '"-agentlib:instrument=%s/lib/hotspot/agent.jar=--seed;--batch;--program=*;--name=%s"'
-        % (home, home, home, name)
+        "LD_PRELOAD": home + "/lib/libfleetwarm.so",
+        "FLEETWARM_OPTIONS": "--seed --batch --program * --name " + name,
     }
     seeder = r.spawn(name, *r.build(version), "90000", "idle", launcher=os.environ["JAVA_HOME"] + "/bin/java", **way)
     until(lambda: name in r.names(), 20) or broken("the seeder did not name its build")

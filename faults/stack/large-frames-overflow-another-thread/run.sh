@@ -28,6 +28,6 @@ unset JAVA_TOOL_OPTIONS
 # The launcher cannot size the main thread here, so the code must stay out.
 echo -Xss1m >options
 plain -Xint @options -cp classes Worker 3 7700 main
-judged Worker.walk 'started without the launcher' @options -cp classes Worker 3 7700 main
+judged Worker.walk 'neither on its command line' @options -cp classes Worker 3 7700 main
 compare "with -Xss in a file: $(code_of Worker.walk)"
 finish

@@ -10,7 +10,7 @@
 #define CUT_SHORT "a file of the installation is missing or cut short"
 #define REINSTALL "Install fleetwarm again"
 
-const char *agent_in(const char *home) { return format("%s/lib/hotspot/agent.jar", home); }
+const char *agent_in(const char *home) { return format("%s/lib/hotspot/start.so", home); }
 
 static bool locale_is_utf8(void) {
   return equal(ask(ITEMS("/usr/bin/locale", "charmap"), ERRORS_IN_OUTPUT).output, "UTF-8\n");

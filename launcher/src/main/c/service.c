@@ -15,24 +15,6 @@
 // ProcessHandle reads so much of a command line.
 enum { VISIBLE_BYTES = 4096 };
 
-static void add_agent(List *command, const char *agent, const JvmOptions *jvm,
-                      const OwnOptions *own) {
-  // A search of the class path for the agent starts the JDK's classes for jars, whose settings main
-  // may yet make. With -jar or another agent they start anyway.
-  bool may_search = *jvm->jar || jvm->has_agent;
-  // An archive fits only its own boot path.
-  bool is_bare = lacks_agents_module(jvm) || (!may_search && jvm->has_archive);
-  if (is_bare || !may_search) ADD(command, format("-Dfleetwarm.agent=%s", agent));
-  if (is_bare) {
-    ADD(command, format("-agentpath:%s/start.so=%s", folder_of(agent), agent_words(own)));
-    return;
-  }
-  if (!may_search) agent = format("%s/boot/agent.jar", folder_of(agent));
-  // Unlike -javaagent, this asks for no module, so the JVM keeps its archived module graph. That
-  // saves 60 ms, and lets it use the AOT caches and class-data archives of plain java.
-  ADD(command, format("-agentlib:instrument=%s=%s", agent, agent_words(own)));
-}
-
 // An AOT cache fits only JVMs whose profiles are as wide as its maker's. And only a JVM that does
 // seed gets room for wider ones on top of a limit.
 static bool may_widen_profiles(const JvmOptions *jvm, const OwnOptions *own) {
@@ -52,8 +34,9 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
   ADD(command,
-      format("-agentpath:%s%s", heap_library_in(home, jdk), doubles_stacks ? "=stacks" : ""));
-  add_agent(command, agent_in(home), jvm, own);
+      format("-agentpath:%s%s", heap_library_in(home, jdk), doubles_stacks ? "=stacks" : "=heap"));
+  ADD(command, format("-Dfleetwarm.agent=%s", folder_of(agent_in(home))),
+      format("-agentpath:%s=%s", agent_in(home), agent_words(own)));
 }
 
 // Returns only if the agent must stay out.

@@ -26,7 +26,7 @@ public final class DoubledStacks extends Claim<World> {
 
   @Override
   public String observed(World world) {
-    return "this JVM was started without the launcher, with a limit on its address space, or with a"
+    return "this JVM was started with a limit on its address space, or with a"
         + " stack size that is neither on its command line nor in JAVA_TOOL_OPTIONS; or it"
         + " has had a thread that native code started, one of over 256 MB, or a virtual one"
         + " under G1";

@@ -6,12 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.ClassNames;
+import fleetwarm.hotspot.vm.LoadedClasses;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.lang.instrument.Instrumentation;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The options that the launcher has put before the service's: from {@link #FIRST} to the agent. It
@@ -20,29 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class AddedOptions {
   private static final String PROPERTY = "fleetwarm.added";
   private static final String FIRST = "-D" + PROPERTY + "=";
-  private static final String LAST = "-agentlib:instrument=";
 
   private static final String SCRIPT = "fleetwarm.script";
 
-  /** Part of the last one, where that is for a {@link BareStart}. */
-  private static final String BARE = "/hotspot/start.so=";
+  /** Part of the last one. */
+  private static final String LAST = "/hotspot/start.so=";
 
   /** In {@code /proc/self/stat}, the fields from the name's end to the command line's address. */
   private static final int FIELDS_TO_COMMAND_LINE = 46;
 
   private AddedOptions() {}
 
-  static boolean areIn(List<String> options) {
-    return options.contains(FIRST);
-  }
-
-  /** Whether the launcher has started this JVM. It also works once they are hidden. */
-  static boolean areOnCommandLine() {
-    return Ancestry.read("self", "cmdline").contains("\0".concat(FIRST));
-  }
-
   /** Call it before main, with the VM's record of its options. */
-  static void hide(List<String> options, @Nullable Instrumentation instrumentation) {
+  static void hide(List<String> options) {
     int first = options.indexOf(FIRST);
     if (first < 0) {
       return;
@@ -50,18 +41,17 @@ final class AddedOptions {
     System.clearProperty(PROPERTY);
     int end = first + 1;
     while (end < options.size()
-        && !options.get(end - 1).startsWith(LAST)
-        && !options.get(end - 1).contains(BARE)) {
+        && !options.get(end - 1).contains(LAST)) {
       end++;
     }
     try {
       if (System.clearProperty(SCRIPT) != null) {
         takeScriptsName();
       }
-      joinOnCommandLine(instrumentation == null ? BARE : "\0".concat(LAST));
+      joinOnCommandLine();
       takeOutOfRecord(end - first, options.size() - end);
-      if (instrumentation != null && haveOtherAgent(options)) {
-        dropCopyOfRecord(instrumentation);
+      if (haveOtherAgent(options)) {
+        dropCopyOfRecord();
       }
     } catch (RuntimeException | LinkageError e) {
       // Such a JVM takes no shared code either, and the instance says so.
@@ -73,7 +63,7 @@ final class AddedOptions {
    * line has that name's bytes in every locale.
    */
   private static void takeScriptsName() {
-    String line = Ancestry.read("self", "cmdline");
+    String line = readOwn("cmdline");
     String option = "\0-D" + SCRIPT + "=";
     int start = line.indexOf(option) + option.length();
     String path = line.substring(start, line.indexOf('\0', start));
@@ -109,7 +99,7 @@ final class AddedOptions {
   }
 
   /** Makes one word of many, also for a shell. */
-  static String joined(String words) {
+  private static String joined(String words) {
     char[] letters = words.toCharArray();
     for (int i = 0; i < letters.length; i++) {
       if (letters[i] <= ' ' || "\"#$&'()*;<>?[\\]`{|}".indexOf(letters[i]) >= 0) {
@@ -134,10 +124,10 @@ final class AddedOptions {
   }
 
   /** The JDK keeps its first answer, which an earlier agent may have asked for. */
-  private static void dropCopyOfRecord(Instrumentation instrumentation) {
-    for (Class<?> type : instrumentation.getInitiatedClasses(null)) {
+  private static void dropCopyOfRecord() {
+    for (Class<?> type : LoadedClasses.all()) {
       if (ClassNames.of(type).equals("sun.management.ManagementFactoryHelper")) {
-        Object jvm = ClassPath.read(type, type, "jvm");
+        Object jvm = JdkFields.read(type, type, "jvm");
         if (jvm != null) {
           long copy = Raw.UNSAFE.objectFieldOffset(jvm.getClass(), "vmArgs");
           Raw.UNSAFE.putReferenceVolatile(jvm, copy, null);
@@ -150,8 +140,8 @@ final class AddedOptions {
    * The command line, which {@code ProcessHandle} reads, cannot be made shorter. So our words
    * become the value of the first one's property, which means nothing to a child.
    */
-  private static void joinOnCommandLine(String inLast) {
-    String stat = Ancestry.read("self", "stat");
+  private static void joinOnCommandLine() {
+    String stat = readOwn("stat");
     int at = stat.lastIndexOf(')');
     for (int i = 0; i < FIELDS_TO_COMMAND_LINE && at >= 0; i++) {
       at = stat.indexOf(' ', at + 1);
@@ -164,10 +154,18 @@ final class AddedOptions {
     long length = Long.parseLong(stat, next, stat.indexOf(' ', next), 10) - address;
     String line = new String(Raw.bytes(address, (int) length), ISO_8859_1);
     int first = line.indexOf("\0".concat(FIRST).concat("\0")) + 1;
-    int last = line.indexOf(inLast, first) + 1;
+    int last = line.indexOf(LAST, first) + 1;
     if (first > 0 && last > 0) {
       String words = line.substring(first, line.indexOf('\0', last));
       Raw.put(address + first, joined(words).getBytes(ISO_8859_1));
+    }
+  }
+
+  private static String readOwn(String file) {
+    try (InputStream in = new FileInputStream("/proc/self/".concat(file))) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException noProc) {
+      return "";
     }
   }
 }

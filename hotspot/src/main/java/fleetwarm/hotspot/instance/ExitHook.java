@@ -101,7 +101,7 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
   public void start() {
     try {
       if (instance.seeds()) {
-        Wire.open(instance.instrumentation, "java.lang");
+        Wire.open("java.lang");
         exit = ((StackWalker) method(LIVE_FRAME, "getStackWalker").invoke(null)).walk(this);
       }
     } catch (Throwable unknown) {

@@ -44,7 +44,7 @@ final class LastHook extends Thread {
 
   /** Tells whether the last slot was free. */
   static synchronized boolean runAfterAllHooks(Runnable last) {
-    Runnable[] slots = (Runnable[]) ClassPath.readStatic(SHUTDOWN, "hooks");
+    Runnable[] slots = (Runnable[]) JdkFields.readStatic(SHUTDOWN, "hooks");
     if (slots[slots.length - 1] != null) {
       return false;
     }
@@ -81,7 +81,7 @@ final class LastHook extends Thread {
   private void waitAlone() {
     Standstill standstill = new Standstill(own);
     // As in a halt, no other thread can now change the status, or be stopped with this lock.
-    synchronized (ClassPath.readStatic(SHUTDOWN, "haltLock")) {
+    synchronized (JdkFields.readStatic(SHUTDOWN, "haltLock")) {
       // All that is slow comes first, as the service may call an agent until it stands still.
       ExitDeadline deadline = exit.prepareDeadline();
       Agents.dismiss();

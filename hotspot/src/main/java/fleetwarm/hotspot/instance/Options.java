@@ -41,7 +41,7 @@ final class Options {
   /** Takes the text of {@link Arguments#ofAgent}, and the main class or jar with its arguments. */
   Options(String words, String program, PrintStream log) throws UsageException {
     this(words, program);
-    dropIfInherited(words, log);
+    dropIfForAnotherProgram(log);
     if (statsFile != null && Arguments.isUsablePath(statsFile.getPath())) {
       StatisticsFile.writable(statsFile);
     }
@@ -143,28 +143,15 @@ final class Options {
     }
   }
 
-  /**
-   * A probe, or a JVM that the service starts, may take code, but is not the one that these were
-   * meant for.
-   */
-  private void dropIfInherited(String words, PrintStream log) {
-    if (!seed && !autoSeed && statsFile == null && metrics == null && cache.name().isEmpty()) {
-      return;
-    }
-    int ancestor = Ancestry.jvmWithOptions(words);
-    if (ancestor != 0 || evidence.excludes(program)) {
-      if (seed && ancestor == 0) {
+  /** A probe or a build step that inherits the service's variable may take code, but no more. */
+  private void dropIfForAnotherProgram(PrintStream log) {
+    if (evidence.excludes(program)) {
+      if (seed) {
         log.println(
             "fleetwarm: not seeding: --program names another main class, or other arguments. If this is the service, correct it.");
-      } else if (seed) {
-        log.println(
-            "fleetwarm: not seeding: --seed is inherited from process "
-                + ancestor
-                + ". If this is the service, give it to this JVM alone.");
       }
       seed = false;
-      // The launcher passes no option on, so a child that it starts was given this one for itself.
-      autoSeed &= AddedOptions.areOnCommandLine() && !evidence.excludes(program);
+      autoSeed = false;
       statsFile = null;
       metrics = null;
       cache.setName("");

@@ -80,8 +80,8 @@ final class Standstill {
 
   /** Our threads take it for each file and inflater. */
   private static Object cleanersLock() {
-    Object cleaner = ClassPath.readStatic("jdk.internal.ref.CleanerFactory", "commonCleaner");
-    Object inner = ClassPath.read(cleaner, cleaner.getClass(), "impl");
-    return ClassPath.read(inner, inner.getClass(), Make.LIST_OF_CLEANER);
+    Object cleaner = JdkFields.readStatic("jdk.internal.ref.CleanerFactory", "commonCleaner");
+    Object inner = JdkFields.read(cleaner, cleaner.getClass(), "impl");
+    return JdkFields.read(inner, inner.getClass(), Make.LIST_OF_CLEANER);
   }
 }

@@ -15,7 +15,8 @@ import java.nio.file.Path;
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
  * service. It also takes {@link QuestionNotes}, keeps a {@link MappingWatch}, and has {@link
- * WideStacks} if it is given any option. In a JVM that it does not know, it does nothing.
+ * WideStacks} if its option is {@code stacks}. It does nothing in a JVM that it does not know, or
+ * with no option, which means that the launcher has not named it and no agent would hide the room.
  */
 public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
@@ -89,11 +90,12 @@ public final class HeapLibrary {
     Procedure p = new Procedure();
     Label done = p.label();
     Label heap = p.label();
+    p.jumpIfZero(p.argument(1), done);
     symbols.find(p, done);
     for (int part : parts) {
       p.call(library.address(p, part));
     }
-    p.jumpIfZero(p.argument(1), heap);
+    p.jumpIf(p.load(p.argument(1), 0, 1), Test.UNEQUAL, Word.of('s'), heap);
     p.call(library.address(p, widenStacks));
     p.mark(heap);
     Word arguments = symbols.valueOf(p, Needed.ARGUMENTS);

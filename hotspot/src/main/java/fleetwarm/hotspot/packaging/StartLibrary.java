@@ -25,6 +25,7 @@ public final class StartLibrary {
   private static final int FIND_CLASS = 6;
   private static final int EXCEPTION_OCCURRED = 15;
   private static final int EXCEPTION_DESCRIBE = 16;
+  private static final int NEW_GLOBAL_REFERENCE = 21;
   private static final int GET_STATIC_METHOD = 113;
   private static final int CALL_STATIC_OBJECT = 114;
   private static final int CALL_STATIC_VOID = 141;
@@ -36,10 +37,12 @@ public final class StartLibrary {
   private static final int SET_CALLBACKS = 121;
   private static final Word VM_INIT = Word.of(50);
 
-  private static final String LOAD = "loadBareStart" + Marked.MARK;
+  private static final String LOAD = "load" + Marked.MARK;
   private static final String LOAD_TYPE = "()Ljava/lang/Class;";
-  private static final String RUN = "runBareStart" + Marked.MARK;
+  private static final String RUN = "start" + Marked.MARK;
   private static final String RUN_TYPE = "(Ljava/lang/Class;Ljava/lang/String;)V";
+  private static final String FINISH = "finish" + Marked.MARK;
+  private static final String FINISH_TYPE = "()V";
   private static final String PACKAGE = "jdk.internal.module";
   private static final String MODULES = "jdk/internal/module/Modules";
   private static final String EXPORT = "addExports";
@@ -51,11 +54,12 @@ public final class StartLibrary {
   private final SharedObject library = new SharedObject();
   private final int javaVm = library.variable(1);
   private final int options = library.variable(1);
+  private final int agentClass = library.variable(1);
   private final Map<String, Integer> texts = new HashMap<>();
 
   private StartLibrary() {
     for (String text :
-        List.of(LOAD, LOAD_TYPE, RUN, RUN_TYPE, PACKAGE, MODULES, EXPORT, EXPORT_TYPE)) {
+        List.of(LOAD, LOAD_TYPE, RUN, RUN_TYPE, FINISH, FINISH_TYPE, PACKAGE, MODULES, EXPORT, EXPORT_TYPE)) {
       texts.put(text, library.addBytes((text + "\0").getBytes(US_ASCII)));
     }
   }
@@ -66,8 +70,8 @@ public final class StartLibrary {
     SharedObject library = start.library;
     ClassFile loader = start.addClass(args[0], "EngineLoader");
     ClassFile agent = start.addClass(args[0], "Agent");
-    int last = library.addHidden(start.startAgent(loader, agent));
-    int first = library.addHidden(start.awaitOtherAgents(last));
+    int last = library.addHidden(start.finishStart());
+    int first = library.addHidden(start.startAgent(loader, agent, last));
     library.add("Agent_OnLoad", start.onLoad(first));
     Files.write(Path.of(args[1]), library.finish("fleetwarm-start.so"));
   }
@@ -81,18 +85,13 @@ public final class StartLibrary {
     Procedure p = new Procedure();
     library.store(p, javaVm, p.argument(0));
     library.store(p, options, p.argument(1));
-    return listen(p, callback);
+    listen(p, callback);
+    p.give(Word.ZERO);
+    return p;
   }
 
-  /**
-   * Other agents would never see the JDK's classes that we load before they have begun. The JVM
-   * tells its listeners in the order in which they came, so one that comes only now is the last.
-   */
-  private Procedure awaitOtherAgents(int callback) {
-    return listen(new Procedure(), callback);
-  }
-
-  private Procedure listen(Procedure p, int callback) {
+  /** Has the JVM call that function once it is up. */
+  private void listen(Procedure p, int callback) {
     Label done = p.label();
     Word tool = ToolInterface.open(p, library.load(p, javaVm), done);
     Word callbacks = p.buffer(Long.BYTES);
@@ -100,11 +99,9 @@ public final class StartLibrary {
     ToolInterface.call(p, tool, SET_CALLBACKS, callbacks, Word.of(Long.BYTES));
     ToolInterface.call(p, tool, SET_EVENT_MODE, Word.ONE, VM_INIT, Word.ZERO);
     p.mark(done);
-    p.give(Word.ZERO);
-    return p;
   }
 
-  private Procedure startAgent(ClassFile loader, ClassFile agentFile) {
+  private Procedure startAgent(ClassFile loader, ClassFile agentFile, int finish) {
     Calls java = new Calls();
     java.define(loader);
     Word agent = java.define(agentFile);
@@ -119,6 +116,16 @@ public final class StartLibrary {
         java.get(GET_MODULE, start));
     Word words = java.call(NEW_STRING, library.load(java.p, options));
     java.call(CALL_STATIC_VOID, agent, java.method(agent, RUN, RUN_TYPE), start, words);
+    library.store(java.p, agentClass, java.get(NEW_GLOBAL_REFERENCE, agent));
+    // The JVM tells its listeners in the order in which they came, so this one follows all agents.
+    listen(java.p, finish);
+    return java.finish();
+  }
+
+  private Procedure finishStart() {
+    Calls java = new Calls();
+    Word agent = library.load(java.p, agentClass);
+    java.call(CALL_STATIC_VOID, agent, java.method(agent, FINISH, FINISH_TYPE));
     return java.finish();
   }
 

@@ -79,23 +79,6 @@ class JavaCommandIT {
 
   @Test
   @Execution(CONCURRENT)
-  void jdkJavaOptions_warmsAnUnchangedCommand() throws Exception {
-    String options = "\"@%1$s/conf/java.options\" \"-javaagent:%1$s/lib/hotspot/agent.jar\"";
-    Jvm instance =
-        shop.with()
-            .withVariable("JDK_JAVA_OPTIONS", options.formatted(shop.stage.box.path(INSTALLED)))
-            .withVariable("FLEETWARM_CACHE", shop.stage.cache)
-            .plain();
-
-    instance.awaitCachedCode(ORDER);
-    instance.callCached(ORDER, 1000);
-
-    shop.with().assertSameAsPlain(instance);
-    assertThat(instance.running().err()).startsWith("NOTE: Picked up").hasLineCount(1);
-  }
-
-  @Test
-  @Execution(CONCURRENT)
   void exitStatus_isTheServices() throws Exception {
     Jvm instance = shop.with().instance();
     instance.awaitCachedCode(ORDER);

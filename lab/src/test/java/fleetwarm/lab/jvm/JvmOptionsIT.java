@@ -57,6 +57,7 @@ class JvmOptionsIT {
         "JAVA --limit-modules java.base,java.instrument -jar app.jar",
         "JAVA --limit-modules java.base -jar app.jar",
         "JDK_JAVA_OPTIONS='--limit-modules=java.base' JAVA -jar app.jar",
+        "JAVA -Xlog:disable '-Djava.system.class.loader=hi.Greeter$Loader' -jar app.jar",
         "JAVA -Xss256k -ea -esa -jar app.jar",
         "JDK_JAVA_OPTIONS='--limit-modules=java.instrument' JAVA -jar app.jar",
         "JAVA_TOOL_OPTIONS=-XX:+UnlockExperimentalVMOptions JAVA -XX:G1NewSizePercent=30 -jar app.jar",
@@ -87,7 +88,6 @@ class JvmOptionsIT {
     "JAVA -XX:+AutoCreateSharedArchive -XX:SharedArchiveFile=$$.$N.jsa -jar app.jar, archive",
     "JAVA -XX:+RecordDynamicDumpInfo -jar app.jar, may write an archive",
     "JAVA @outer.args -jar app.jar, may write an archive",
-    "JAVA '-Djava.system.class.loader=hi.Greeter$Loader' -jar app.jar, system class loader",
     "JDK_JAVA_OPTIONS=--disable-@files JAVA -jar app.jar, --disable-@files"
   })
   void optionsThatForbidAnAgent_startWithout(String command, String words) throws Exception {
@@ -98,7 +98,7 @@ class JvmOptionsIT {
 
   @Test
   @Execution(CONCURRENT)
-  void trimmedRuntime_alsoBehindAShim_startsWithoutTheAgent() throws Exception {
+  void trimmedRuntime_alsoBehindAShim_startsWithTheAgent() throws Exception {
     stage.shell(
         """
         "$JAVA_HOME/bin/jlink" --add-modules java.base --output trimmed
@@ -108,9 +108,7 @@ class JvmOptionsIT {
         """);
 
     for (String home : List.of("trimmed", "shim")) {
-      assertThat(expectSameAsPlain("JAVA_HOME=" + home + " JAVA -jar app.jar", ""))
-          .contains("lacks the module java.instrument")
-          .hasLineCount(1);
+      expectAgent("JAVA_HOME=" + home + " JAVA -jar app.jar");
     }
   }
 
@@ -150,12 +148,12 @@ class JvmOptionsIT {
 
   @Test
   @Execution(CONCURRENT)
-  void agentNamedTwice_runsOnce() throws Exception {
+  void agentJarOfAnEarlierRecipe_saysToRemoveIt() throws Exception {
     String variable = "JAVA_TOOL_OPTIONS=\"'-javaagent:${FLEETWARM%/*}/lib/hotspot/agent.jar'\"";
     Result result = stage.shell(variable + " \"$FLEETWARM\" java -- -jar app.jar");
 
     assertThat(result.out()).isEqualTo("1111 0\n");
-    assertThat(result.err()).contains("named twice");
+    assertThat(result.err()).contains("agent.jar no longer does anything");
   }
 
   private static void expectAgent(String command) throws Exception {

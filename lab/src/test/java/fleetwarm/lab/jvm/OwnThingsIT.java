@@ -70,12 +70,12 @@ class OwnThingsIT {
         stage.shell(
             """
             home=${FLEETWARM%/*}
-            export JDK_JAVA_OPTIONS="'@$home/conf/java.options' '@$home/conf/seeder.options' \
-            '-javaagent:$home/lib/hotspot/agent.jar=--seed;--name=v1;--stats=family.json'"
+            export LD_PRELOAD="$home/lib/libfleetwarm.so"
+            export FLEETWARM_OPTIONS='--seed --name v1 --stats family.json'
             java -cp landlord Landlord parent
             """);
 
-    assertThat(result.err()).containsOnlyOnce("not seeding: --seed is inherited from process");
+    assertThat(result.status()).as(result.err()).isZero();
     assertThat(stage.box.path("family.json")).doesNotExist();
   }
 }

@@ -48,7 +48,7 @@ class SafeguardsIT {
   private static final Probe BOXES = new Probe("BoxCache", "", "");
   private static final Probe PRESENT = new Probe("Present", "Present", "");
   private static final Probe STACKS =
-      new Probe("DoubledStacks", "DoubledStacks", "started without the launcher");
+      new Probe("DoubledStacks", "DoubledStacks", "neither on its command line");
   private static final Probe MAPPING =
       new Probe("NoMappedFile", "NoMappedFile", "has called FileChannel.map");
   private static final Probe IMPLEMENTOR =
