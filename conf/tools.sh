@@ -41,6 +41,7 @@ become() {
 
 case $launcher:${1-}:${2-} in
 *:java:--help | *:doctor:--help) ;;
+*:--version:*) exec cat "$home/conf/version" ;;
 *:--count-plain:*) exit 1 ;; # Only the compiled launcher can.
 compiled:java:* | compiled:doctor:* | compiled:--stand-in:?*)
   case $1 in *:*) ;; *) become_launcher "$home/fleetwarm" "$@" ;; esac

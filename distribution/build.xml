@@ -38,6 +38,7 @@
     <copy todir="${fleetwarm.home}/lib/hotspot">
       <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
     </copy>
+    <echo file="${fleetwarm.home}/conf/version" message="fleetwarm ${project.version}${line.separator}"/>
     <!-- By these the launcher knows a copy that was cut short, which would stop the JVM. -->
     <note-length file="lib/hotspot/heap.so"/>
     <note-length file="lib/hotspot/heap.so.21"/>

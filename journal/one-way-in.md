@@ -12,3 +12,18 @@
 **What it costs.** Users make the file in their image's build, and the JDK's own faults are theirs: stale classes after a jar has changed, and adapters for the maker's processor. The recipe turns those adapters off, and `aot-cache-crashes-on-older-processor` now tests the recipe.
 
 **Old stores.** The kind of note stays, so that such a build never counts as a service's newest release. It goes once it has been unused for a day, since no new client reads it.
+
+## No agent without the launcher
+
+**The problem.** A command could name `agent.jar` itself. Nothing then checked whether the JVM could take an agent, `heap.so` could be missing, and each child JVM inherited the options. The launcher had three ways to start the agent: that jar, a second jar for the boot path, and `start.so`.
+
+**The decision.** Every JVM starts through [`start.so`](starting-without-a-module.md). That deletes the second jar, the undoing of the class path, a second reader of `FLEETWARM_OPTIONS`, and the search for ancestors. A service with its own system class loader, and a runtime without `java.instrument`, no longer run as plain `java`.
+
+`start.so` used to do everything after all other agents. That would have lost [the start ahead of OpenTelemetry's agent](before-another-agent.md). So it now calls the agent twice: in its own turn, and after the last agent for what must wait.
+
+| For a command that still names the jar | Result |
+| --- | --- |
+| Delete the file | The JVM does not start. |
+| Keep a jar that only prints what to do | Chosen. `heap.so` does nothing without the launcher's option, so the heap is plain `java`'s too. |
+
+The JVM still refuses that jar where it refuses any agent, as it always did.

@@ -1,4 +1,4 @@
-# Some starts still lose the properties for jars that main sets (open)
+# Some starts still lose the properties for jars that main sets
 
 **Found by** a model reviewer, on [the fix](jar-properties-set-in-main.md).
 
@@ -13,4 +13,6 @@ A trial agent then set `JarFile` back to the state before its initializer. With 
 
 **Left to try.** Where the variable names `heap.so` too, that library could define the agent's classes before the search. The case names only the jar, so there nothing of ours runs in time.
 
-**Test.** `faults/launcher/jar-properties-lost-through-the-variable`, an expected failure.
+**Test.** `faults/launcher/jar-properties-lost-through-the-variable`.
+
+**Fix.** Every JVM [starts through `start.so`](../one-way-in.md), which opens no jar. The case now tries `LD_PRELOAD` and an archive of classes.

@@ -1,4 +1,4 @@
-# An agent that is named without `heap.so` can be retransformed (open)
+# An agent that is named without `heap.so` can be retransformed
 
 **Found by** a model, as what [an earlier fix](retransformer-loses-the-services-hooks.md) left. Another model wrote the case.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Only `heap.so` keeps our classes out of a request to retransform.
 
-**Test.** `faults/agent/named-agent-loses-the-services-hooks`, an expected failure.
+**Test.** `faults/agent/named-agent-loses-the-services-hooks`.
+
+**Fix.** Naming the agent by hand was [deleted](../one-way-in.md), and this case with it. `named-agent-changes-the-service` tests what is left.

@@ -1,4 +1,4 @@
-# An agent that is named by hand stops some JVMs (open)
+# An agent that is named by hand stops some JVMs
 
 **Found by** a model tester, at e0f0cbc.
 
@@ -10,4 +10,6 @@
 
 A native agent such as [`start.so`](../starting-without-a-module.md) does not ask the system class loader. But naming that would be another command, as `LD_PRELOAD` already is, and that avoids both refusals.
 
-**Test.** `faults/launcher/named-agent-stops-the-start`, an expected failure.
+**Test.** `faults/launcher/named-agent-stops-the-start`.
+
+**Fix.** Naming the agent by hand was [deleted](../one-way-in.md), and this case with it. `named-agent-changes-the-service` tests what is left.

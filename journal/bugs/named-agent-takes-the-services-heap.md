@@ -1,4 +1,4 @@
-# An agent that is named without `heap.so` takes the service's heap (open)
+# An agent that is named without `heap.so` takes the service's heap
 
 **Found by** a model, as what [an earlier fix](../agents-heap-on-top.md) left. Another model wrote the case.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Only `heap.so` runs early enough to add the agent's room to the heap.
 
-**Test.** `faults/agent/named-agent-takes-the-services-heap`, an expected failure.
+**Test.** `faults/agent/named-agent-takes-the-services-heap`.
+
+**Fix.** Naming the agent by hand was [deleted](../one-way-in.md), and this case with it. `named-agent-changes-the-service` tests what is left.

@@ -7,7 +7,8 @@ whole=$JAVA_HOME/lib/server/libjvm.so symbols=jdk/lib/server/libjvm.debuginfo
 id=$(readelf -n "$whole" | sed -n 's/.*Build ID: //p')
 cp -as "$(readlink -f "$JAVA_HOME")" jdk && rm jdk/lib/server/libjvm.* &&
   cp --remove-destination "$bin/java" jdk/bin && cp --remove-destination "$JAVA_HOME/lib/libjli.so" jdk/lib &&
-  objcopy --strip-all "$whole" jdk/lib/server/libjvm.so && objcopy --only-keep-debug "$whole" right ||
+  objcopy --only-keep-debug "$whole" right && objcopy --strip-all -R .gnu_debuglink "$whole" jdk/lib/server/libjvm.so &&
+  objcopy --add-gnu-debuglink=right jdk/lib/server/libjvm.so ||
   broken "cannot strip a copy of the JDK"
 export JAVA_HOME="$work/jdk"
 plain -jar Main.jar

@@ -5,16 +5,13 @@ final class Help {
   private static final String OVERVIEW =
       """
       Usage: fleetwarm COMMAND [OPTIONS]
+             fleetwarm --version
 
       A shared cache of optimized code: a fresh instance starts on what its twins compiled.
 
-      Instances
+      Services on the stock JVM
         java      Start any Java service on JDK 25, with shared machine code.
         doctor    Say whether a java command line will get code, and what to change.
-        run       Run a program.
-        replay    Answer each line of standard input with a service.
-        serve     Answer HTTP requests with a service.
-        check     List what a build needs and an instance would not find.
         explain   Ask a running instance why routines are cold.
 
       The cache
@@ -32,10 +29,16 @@ final class Help {
         revoke    Take a build's shared code out of all running instances, for good.
         keygen    Create a fleet key.
 
+      Programs on fleetwarm's own small runtime, which runs only a part of Java
+        run       Run a program.
+        replay    Answer each line of standard input with a service.
+        serve     Answer HTTP requests with a service.
+        check     List what a build needs and an instance would not find.
+        prepare   Do once, in an image, the work that would slow every start.
+
       Other
         demo      Show a cache-free and a warm start side by side.
         lab       Benchmarks, rollouts and fault tests.
-        prepare   Do once, in an image, the work that would slow every start.
 
       'fleetwarm COMMAND --help' gives options and examples. New here? Try 'fleetwarm demo'.
       """;

@@ -1,8 +1,8 @@
 package fleetwarm.hotspot.agent;
 
 /**
- * All that {@code agent.jar} holds. Earlier releases let a command name that jar, and a JVM does not
- * start if its agent is missing.
+ * All that {@code agent.jar} holds. Earlier releases let a command name that jar, and a JVM does
+ * not start if its agent is missing.
  */
 public final class NamedAgent {
   private NamedAgent() {}

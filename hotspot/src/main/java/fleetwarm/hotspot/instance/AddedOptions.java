@@ -40,8 +40,7 @@ final class AddedOptions {
     }
     System.clearProperty(PROPERTY);
     int end = first + 1;
-    while (end < options.size()
-        && !options.get(end - 1).contains(LAST)) {
+    while (end < options.size() && !options.get(end - 1).contains(LAST)) {
       end++;
     }
     try {

@@ -8,9 +8,9 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 
 /**
  * Writes the code that maps the file with libjvm.so's symbol table, for the agent and for {@code
- * heap.so}. That is the library itself, or else a file with its build id in one of the places where
- * debuggers look. A file that is cut short, or whose table contradicts its sections, counts as
- * none.
+ * heap.so}. That is the library itself, or else a file in one of the places where debuggers look,
+ * with its build id and the checksum in its {@code .gnu_debuglink}. A file that is cut short, or
+ * whose table contradicts its sections, counts as none.
  */
 public abstract class SymbolFile {
   // What the procedure finds: the mapped file, the rows of its table, and their names.
@@ -36,9 +36,15 @@ public abstract class SymbolFile {
   private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
   private static final int NOTE_HEADER = 16;
   private static final int LONGEST_ID = 64;
+  private static final int LAZY_BINDING = 1;
+  private static final int LONGEST_SUMMED = 1 << 30;
 
   private final Procedure p = new Procedure();
+  private final Word library = p.argument(0);
   private final Word found = p.argument(2);
+
+  /** What the library says that its symbol file has. Until it does, this equals no checksum. */
+  private final Word checksum = p.variable(Word.of(-1));
 
   /** Calls a function of the C library's. */
   protected abstract Word call(Procedure p, String function, Word... values);
@@ -48,7 +54,7 @@ public abstract class SymbolFile {
     Label next = p.label();
     Label last = p.label();
     Label none = p.label();
-    Word path = p.variable(p.argument(0));
+    Word path = p.variable(library);
     Word note = p.variable(Word.ZERO);
     Word tries = p.variable(Word.ZERO);
     Word other = p.buffer(PATH_BYTES);
@@ -74,7 +80,7 @@ public abstract class SymbolFile {
     return p;
   }
 
-  /** Unless the note is 0, the file's first page must have it. */
+  /** Unless the note is 0, the file's first page must have it, and its checksum must fit. */
   private void map(Word path, Word note, Label failed) {
     Label unmap = p.label();
     Label fits = p.label();
@@ -97,6 +103,7 @@ public abstract class SymbolFile {
     p.jumpIfZero(note, fits);
     Word noteBytes = p.add(p.load(note, 4, 4), NOTE_HEADER);
     p.jumpIfZero(call(p, "memmem", file, Word.of(Native.PAGE), note, noteBytes), unmap);
+    p.jumpIf(checksumOf(file, length, unmap), Test.UNEQUAL, checksum, unmap);
     p.mark(fits);
 
     // Linkers and objcopy put the list of sections behind all of them.
@@ -107,6 +114,7 @@ public abstract class SymbolFile {
     Label next = p.here();
     p.jumpIf(section, Test.EQUAL, sections, unmap);
     p.set(section, p.add(section, -64));
+    noteChecksum(section, sections, file, length, unmap);
     p.jumpIf(p.load(section, 4, 4), Test.UNEQUAL, Word.of(2), next); // SHT_SYMTAB
     Word ofNames = p.add(sections, p.shift(p.load(section, 0x28, 4), 6)); // sh_link
     p.jumpIf(p.load(section, 0x28, 4), Test.NOT_BELOW, p.load(file, 0x3C, 2), unmap);
@@ -122,6 +130,43 @@ public abstract class SymbolFile {
     call(p, "munmap", file, length);
     p.jump(failed);
     p.mark(done);
+  }
+
+  /** The section {@code .gnu_debuglink} is a file's name and then that file's CRC-32. */
+  private void noteChecksum(Word section, Word sections, Word file, Word length, Label damaged) {
+    Label other = p.label();
+    Word index = p.load(file, 0x3E, 2); // e_shstrndx
+    p.jumpIf(index, Test.NOT_BELOW, p.load(file, 0x3C, 2), damaged);
+    Word ofNames = p.add(sections, p.shift(index, 6));
+    p.jumpIf(p.load(section, 0, 4), Test.NOT_BELOW, p.load(ofNames, SECTION_SIZE), damaged);
+    Word name = p.add(contentOf(ofNames, file, length, damaged), p.load(section, 0, 4));
+    p.jumpUnlessZero(p.low(call(p, "strcmp", name, text(".gnu_debuglink")), 4), other);
+    p.jumpIf(p.load(section, 4, 4), Test.UNEQUAL, Word.ONE, other); // SHT_PROGBITS
+    Word end = p.add(contentOf(section, file, length, damaged), p.load(section, SECTION_SIZE));
+    p.set(checksum, p.load(end, -4, 4));
+    p.mark(other);
+  }
+
+  /** With the JDK's {@code libzip.so}, which lies a folder above the JVM's library. */
+  private Word checksumOf(Word file, Word length, Label failed) {
+    Label done = p.label();
+    Word zip = p.buffer(PATH_BYTES);
+    Word stem = p.add(call(p, "strlen", library), -"libjvm.so".length());
+    call(p, "snprintf", zip, Word.of(PATH_BYTES), text("%.*s../libzip.so"), stem, library);
+    Word opened = call(p, "dlopen", zip, Word.of(LAZY_BINDING));
+    p.jumpIfZero(opened, failed);
+    Word crc32 = call(p, "dlsym", opened, text("ZIP_CRC32"));
+    p.jumpIfZero(crc32, failed);
+    Word sum = p.variable(Word.ZERO);
+    Word at = p.variable(Word.ZERO);
+    Label next = p.here();
+    p.jumpIf(at, Test.EQUAL, length, done);
+    Word bytes = p.lesser(p.subtract(length, at), Word.of(LONGEST_SUMMED));
+    p.set(sum, p.low(p.call(crc32, sum, p.add(file, at), bytes), 4));
+    p.set(at, p.add(at, bytes));
+    p.jump(next);
+    p.mark(done);
+    return sum;
   }
 
   private Word contentOf(Word section, Word file, Word length, Label outside) {

@@ -132,7 +132,7 @@ public final class Symbols {
   private static UnsupportedJvm whyThereAreNone() {
     String id = Libjvm.buildId();
     return new UnsupportedJvm(
-        "its libjvm.so cannot be read, or has been stripped and has no symbol file that fits",
+        "its libjvm.so cannot be read, or has been stripped and has no symbol file with its build id and the checksum in its .gnu_debuglink",
         "Install this JDK's debug symbols, as libjvm.debuginfo beside it or as "
             + (SymbolFile.BY_BUILD_ID + id.substring(0, 2) + "/" + id.substring(2) + ".debug")
             + ". A library without a build id must keep its own");

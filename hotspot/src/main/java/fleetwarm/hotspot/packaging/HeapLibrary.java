@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.packaging;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -32,7 +34,14 @@ public final class HeapLibrary {
   private final JvmSymbols symbols = new JvmSymbols(library);
   private final PlainLimits limits = new PlainLimits(library, symbols);
   private final int createHeap = library.variable(1);
+  private final int noRoom = library.addBytes("no room\0".getBytes(US_ASCII));
   private final int isCramped = library.variable(1);
+
+  /**
+   * The first letter of {@code heap}, {@code stacks} or {@code ask}. With the last it prints
+   * whether the heap is cramped.
+   */
+  private final int option = library.variable(1);
 
   private HeapLibrary() {}
 
@@ -75,6 +84,10 @@ public final class HeapLibrary {
     p.give(heap);
     p.mark(unchanged);
     library.store(p, isCramped, Word.ONE);
+    Label unasked = p.label();
+    p.jumpIf(library.load(p, option), Test.UNEQUAL, Word.of('a'), unasked);
+    library.call(p, "puts", library.address(p, noRoom));
+    p.mark(unasked);
     p.give(p.call(library.load(p, createHeap), p.argument(0)));
     return p;
   }
@@ -91,11 +104,12 @@ public final class HeapLibrary {
     Label done = p.label();
     Label heap = p.label();
     p.jumpIfZero(p.argument(1), done);
+    library.store(p, option, p.load(p.argument(1), 0, 1));
     symbols.find(p, done);
     for (int part : parts) {
       p.call(library.address(p, part));
     }
-    p.jumpIf(p.load(p.argument(1), 0, 1), Test.UNEQUAL, Word.of('s'), heap);
+    p.jumpIf(library.load(p, option), Test.UNEQUAL, Word.of('s'), heap);
     p.call(library.address(p, widenStacks));
     p.mark(heap);
     Word arguments = symbols.valueOf(p, Needed.ARGUMENTS);

@@ -59,7 +59,17 @@ public final class StartLibrary {
 
   private StartLibrary() {
     for (String text :
-        List.of(LOAD, LOAD_TYPE, RUN, RUN_TYPE, FINISH, FINISH_TYPE, PACKAGE, MODULES, EXPORT, EXPORT_TYPE)) {
+        List.of(
+            LOAD,
+            LOAD_TYPE,
+            RUN,
+            RUN_TYPE,
+            FINISH,
+            FINISH_TYPE,
+            PACKAGE,
+            MODULES,
+            EXPORT,
+            EXPORT_TYPE)) {
       texts.put(text, library.addBytes((text + "\0").getBytes(US_ASCII)));
     }
   }

@@ -11,10 +11,7 @@ public final class Wire {
 
   /** Lets our classes, and only those, reach the JDK's Unsafe, class loaders and image. */
   public static void openInternals() {
-    open(
-        "jdk.internal.misc",
-        "jdk.internal.loader",
-        "jdk.internal.jimage.decompressor");
+    open("jdk.internal.misc", "jdk.internal.loader", "jdk.internal.jimage.decompressor");
   }
 
   /** Call it next. It is cheap, and fails if this JVM cannot call C. */
@@ -45,11 +42,7 @@ public final class Wire {
   }
 
   private static void openCrypto() {
-    open(
-        "java.security",
-        "javax.crypto",
-        "com.sun.crypto.provider",
-        "sun.security.provider");
+    open("java.security", "javax.crypto", "com.sun.crypto.provider", "sun.security.provider");
   }
 
   /** Opens packages of {@code java.base} to our classes alone. {@code start.so} lets us do so. */
