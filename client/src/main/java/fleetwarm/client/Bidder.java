@@ -81,6 +81,11 @@ public final class Bidder {
     return new Bid(fingerprint, cohort, id, stance, lacking);
   }
 
+  /** From now on it asks for no place. One that it has stays its own. */
+  public synchronized void withdraw() {
+    stance = isChosen() ? stance : Stance.WATCHING;
+  }
+
   /** Whether every node must hear the bid. Otherwise any one will do. */
   public synchronized boolean isForAll() {
     return seesVacancy || lacking > 0 || isChosen();

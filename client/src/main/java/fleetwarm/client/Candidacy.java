@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Candidacy implements Runnable, AutoCloseable {
   /** Is called on the candidacy's thread. */
   public interface Listener {
+    /** Is asked before each bid for a place. After a no, the instance bids for none again. */
+    default boolean isFitToSeed() {
+      return true;
+    }
+
     /** Takes the stance after each bid. */
     void heard(Stance stance);
 
@@ -120,6 +125,9 @@ public final class Candidacy implements Runnable, AutoCloseable {
   }
 
   private void speak(Bidder own, Network opened, Links links) {
+    if (!own.isChosen() && own.stance() != Stance.WATCHING && !listener.isFitToSeed()) {
+      own.withdraw();
+    }
     links.renew();
     List<Casting> answers = new ArrayList<>();
     Bid bid = own.speak(nowMs());

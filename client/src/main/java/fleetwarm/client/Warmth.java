@@ -58,6 +58,8 @@ final class Warmth {
       return Census.REVOKED;
     } else if (meters.bootNs == 0) {
       return "downloading the pack";
+    } else if (told.equals(Census.NO_ROOM_TO_SEED)) {
+      return told;
     }
     return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);
   }

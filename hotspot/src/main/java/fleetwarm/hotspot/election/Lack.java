@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.election;
 
-import fleetwarm.hotspot.install.LocalCode;
 import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.RunningCode;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.LongMap;
@@ -20,7 +20,7 @@ final class Lack {
 
   /** Gives 0 if there are no more than {@code bar}, which is mostly quick to see. */
   int above(int bar, Sharing<?> sharing) {
-    long[] holders = LocalCode.holders();
+    long[] holders = RunningCode.localHolders();
     if (holders.length <= bar) {
       return 0;
     }

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.election;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.memory.SeedingRoom;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.vm.Definitions;
@@ -39,6 +40,8 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   private long dueNs = startNs + FIRST_LOOK_NS;
   private @Nullable Progress progress;
   private @Nullable Lack lack;
+  private volatile boolean lacksRoom;
+  private boolean hasToldOfRoom;
 
   /** Starts to ask, on another thread. That calls {@code wake} once this instance is chosen. */
   public Volunteer(
@@ -46,6 +49,17 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     this.wake = wake;
     this.log = log;
     candidacy = Candidacy.start(config, isDeclared ? 0 : UNDECLARED_DELAY_MS, this);
+  }
+
+  @Override
+  public boolean isFitToSeed() {
+    lacksRoom = !new SeedingRoom().isEnoughToBegin();
+    return !lacksRoom;
+  }
+
+  /** Whether it has stopped bidding, as its container has too little memory left. */
+  public boolean lacksRoom() {
+    return lacksRoom;
   }
 
   @Override
@@ -71,6 +85,10 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     candidacy.seeCrowd(sharing.crowd());
     int bar = candidacy.bar();
     boolean knowsTheCache = !sharing.awaitsPack() && !sharing.hasWork() && sharing.crowd() > 0;
+    if (lacksRoom && !hasToldOfRoom && knowsTheCache && sharing.routineCount() == 0) {
+      hasToldOfRoom = true;
+      warn("not seeding: " + SeedingRoom.TOO_LITTLE);
+    }
     if (nowNs - dueNs >= 0 && bar != Casting.NO_REPORTS && knowsTheCache && !Marking.isUnderWay()) {
       dueNs = nowNs + Math.min((nowNs - startNs) / 2, LONGEST_GAP_NS);
       int least = Math.max(FEW_METHODS, sharing.routineCount() / ROUTINES_PER_LACK);

@@ -41,7 +41,7 @@ final class Comeback {
       keepSharing(options, build);
     } finally {
       if (mayHaveCode && !instance.exiting) {
-        SharedCode.dropAll();
+        dropCode();
       }
     }
   }
@@ -78,7 +78,7 @@ final class Comeback {
             options.configFor(build), isDeclared, new Work.Wake(instance), instance.log)) {
       work(options, build, volunteer);
       if (!instance.exiting && !instance.room.hasHeap()) {
-        SharedCode.dropAll(); // It follows no node while it waits for room.
+        dropCode(); // It follows no node while it waits for room.
       }
       if (instance.exiting || (monitor.hasReceivedCode() && !clearAway(/* wasFull= */ false))) {
         return;
@@ -90,7 +90,7 @@ final class Comeback {
       } else if (isSameBuild) {
         instance.log.println("fleetwarm: this instance was chosen to seed its build");
         options.startSeeding(instance.log);
-        SharedCode.dropAll(); // It collects no profile.
+        dropCode(); // It collects no profile.
         work(options, covered, volunteer);
       } else {
         instance.log.println(
@@ -108,6 +108,11 @@ final class Comeback {
     started = transport;
     mayHaveCode = !options.seed;
     work.run(monitor, limit);
+  }
+
+  private void dropCode() {
+    SharedCode.dropAll();
+    monitor.dropped();
   }
 
   private boolean clearAway(boolean wasFull) {

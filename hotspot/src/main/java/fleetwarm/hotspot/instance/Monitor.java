@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.receiver.CodeGauge;
+import fleetwarm.protocol.Census;
 import fleetwarm.sharing.ClientTransport;
 import java.io.PrintStream;
 import java.util.LinkedHashMap;
@@ -31,6 +33,7 @@ final class Monitor {
   private @Nullable ClientTransport transport;
   private boolean seeding;
   private volatile boolean stopped;
+  private volatile boolean dropped;
 
   private final PrintStream log;
   private int rejectingSamples;
@@ -89,6 +92,7 @@ final class Monitor {
     statistics.put("warm", cold.isEmpty() ? 1 : 0);
     latest = statistics;
     stopped = false;
+    dropped = false;
     if (transport != null) {
       transport.reportCold(cold);
     }
@@ -103,30 +107,46 @@ final class Monitor {
     stopped = true;
   }
 
+  /** Until the next sample, the instance runs no shared code. This takes no heap. */
+  void dropped() {
+    dropped = true;
+  }
+
   /** Any thread may call this. */
   Map<String, Number> latest() {
     Map<String, Number> statistics = new LinkedHashMap<>(latest);
     if (stopped) {
       statistics.put("cache_reachable", 0);
     }
+    if (dropped) {
+      statistics.put("warm", 0);
+      statistics.put(CodeGauge.SHARED, 0);
+    }
     return statistics;
   }
 
-  /** Returns "" if more entries have gone in than were refused. Many are never needed. */
-  static String whyCold(Map<String, Number> statistics) {
+  /**
+   * Returns "" if shared code runs now, in at least as many methods as the JVM's own C2 code, and
+   * no more entries were refused than have gone in. Many are never needed.
+   */
+  static String whyCold(Map<String, Number> statistics, boolean lacksRoomToSeed) {
     long installed = installsIn(statistics);
+    long shared = statistics.getOrDefault(CodeGauge.SHARED, 0).longValue();
     if (statistics.getOrDefault("revoked", 0).longValue() > 0) {
       return "is dropping its revoked code";
     } else if (statistics.getOrDefault("other_release", 0).longValue() > 0) {
       return "another release has seeded its build";
     } else if (statistics.getOrDefault("rejected", 0).longValue() > installed) {
       return "most entries' claims fail";
+    } else if (shared > 0) {
+      boolean isMostlyLocal = statistics.getOrDefault(CodeGauge.LOCAL, 0).longValue() > shared;
+      return isMostlyLocal ? "has compiled most of its hot code itself" : "";
     } else if (installed > 0) {
-      return "";
+      return "runs no shared code any more";
+    } else if (statistics.getOrDefault("entries_received", 0).longValue() > 0) {
+      return "has not yet run a method that has an entry";
     }
-    return statistics.getOrDefault("entries_received", 0).longValue() > 0
-        ? "has not yet run a method that has an entry"
-        : "no entries";
+    return lacksRoomToSeed ? Census.NO_ROOM_TO_SEED : "no entries";
   }
 
   private static long installsIn(Map<String, Number> statistics) {

@@ -77,9 +77,13 @@ final class Work implements Monitor.Source {
 
   void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
+    MemoryGuard guard = seeds ? new MemoryGuard(role, standing) : null;
     try {
       while (goesOn() && !transport.isRevoked()) {
         long pauseNs = role.work(System.nanoTime());
+        if (guard != null) {
+          guard.work(System.nanoTime());
+        }
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
         if (volunteer != null && seeds) {
@@ -163,7 +167,9 @@ final class Work implements Monitor.Source {
 
   @Override
   public String whyCold(Map<String, Number> statistics) {
-    return seeds ? standing.inCensus() : Monitor.whyCold(statistics);
+    return seeds
+        ? standing.inCensus()
+        : Monitor.whyCold(statistics, volunteer != null && volunteer.lacksRoom());
   }
 
   /** Passes on what the standing has decided. */

@@ -58,6 +58,8 @@ public class CommonSymbols {
   public static final String CODE_CACHE_GC_ON_ALLOCATION = "_ZN9CodeCache16gc_on_allocationEv";
   public static final String CODE_CACHE_GET_CODE_HEAP =
       "_ZN9CodeCache13get_code_heapE12CodeBlobType";
+  public static final String CODE_CACHE_LAST_UNLOADING_USED =
+      "_ZN9CodeCache20_last_unloading_usedE";
   public static final String CODE_CACHE_LOCK = "CodeCache_lock";
   public static final String CODE_CACHE_UNALLOCATED_CAPACITY =
       "_ZN9CodeCache20unallocated_capacityEv";
@@ -242,6 +244,7 @@ public class CommonSymbols {
       "_ZN2os22create_attached_threadEP10JavaThread";
   public static final String OS_CREATE_THREAD = "_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm";
   public static final String OS_FREE = "_ZN2os4freeEPv";
+  public static final String OS_TRIM_NATIVE_HEAP = "_ZN2os16trim_native_heapEPNS_13size_change_tE";
   public static final String OS_POSIX_GET_INITIAL_STACK_SIZE =
       "_ZN2os5Posix22get_initial_stack_sizeENS_10ThreadTypeEm";
   public static final String PARALLEL_ARGUMENTS_CREATE_HEAP =

@@ -32,6 +32,11 @@ public interface Role extends AutoCloseable {
     return new Output(0, false);
   }
 
+  /** Whether it is a seeder that lets profiles fill before C2 may compile them. */
+  default boolean keepsC2Waiting() {
+    return false;
+  }
+
   /** Tells a chosen seeder that it has had its traffic, and has saved the code for that. */
   default void hasHadTraffic() {}
 

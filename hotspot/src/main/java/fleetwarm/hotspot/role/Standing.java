@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.role;
 
+import fleetwarm.hotspot.memory.SeedingRoom;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Run.State;
 import fleetwarm.protocol.Stance;
@@ -19,6 +20,7 @@ public final class Standing {
   private State state = State.WAITING;
   private boolean hasCode;
   private boolean isComplete;
+  private boolean lacksRoom;
 
   public Standing(Listener listener) {
     this.listener = listener;
@@ -37,6 +39,14 @@ public final class Standing {
     boolean isNews = !hasGivenUp();
     reach(State.UNABLE, why);
     return isNews;
+  }
+
+  /** It stops, as its container's memory is nearly full. A run that has ended keeps its note. */
+  public synchronized void runOutOfRoom() {
+    if (isOpen()) {
+      lacksRoom = true;
+      giveUp(SeedingRoom.TOO_LITTLE);
+    }
   }
 
   public synchronized boolean hasGivenUp() {
@@ -78,7 +88,9 @@ public final class Standing {
 
   /** What the nodes count it as. */
   public synchronized String inCensus() {
-    if (state == State.UNABLE) {
+    if (lacksRoom) {
+      return Census.NO_ROOM_TO_SEED;
+    } else if (state == State.UNABLE) {
       return "cannot seed, as its standard error tells";
     }
     return state == State.FAILED ? "has failed to seed" : Census.SEEDING;

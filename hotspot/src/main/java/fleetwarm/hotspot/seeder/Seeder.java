@@ -126,6 +126,11 @@ public final class Seeder implements Role, Observer<World> {
   }
 
   @Override
+  public boolean keepsC2Waiting() {
+    return reader.isProfiling;
+  }
+
+  @Override
   public void hasHadTraffic() {
     children.ignoreOtherGroups();
   }

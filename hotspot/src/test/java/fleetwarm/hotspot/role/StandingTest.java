@@ -30,6 +30,22 @@ class StandingTest {
   }
 
   @Test
+  void lackOfRoom_endsAnOpenRun_andShowsInTheCensus() {
+    standing.runOutOfRoom();
+
+    assertThat(notes).containsExactly(State.UNABLE);
+    assertThat(standing.inCensus()).isEqualTo(Census.NO_ROOM_TO_SEED);
+  }
+
+  @Test
+  void lackOfRoom_leavesAFinalNote() {
+    standing.reach(State.SEEDED, "");
+    standing.runOutOfRoom();
+
+    assertThat(notes).containsExactly(State.SEEDED);
+  }
+
+  @Test
   void finalNote_makesItDone_untilItsBuildIsRetired() {
     standing.madeCode();
     standing.reach(State.SEEDED, "");

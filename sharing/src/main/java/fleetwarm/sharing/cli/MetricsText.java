@@ -16,6 +16,8 @@ public final class MetricsText {
       Set.of(
           "waiting",
           "warm",
+          "running_shared",
+          "running_local",
           "revoked",
           "other_release",
           "publishes_queued",

@@ -13,27 +13,38 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
-/** Finds what this JVM's own C2 has compiled outside the boot loader, in one pass over all code. */
-public final class LocalCode {
+/**
+ * Finds the optimized code that methods run now, in one pass over all code. <em>Local</em> code is
+ * what this JVM's own C2 has compiled outside the boot loader.
+ */
+public final class RunningCode {
+  /** How many methods run shared code, and how many run local code. */
+  public record Count(int shared, int local) {}
+
   private static final int MOST = 65_536;
 
   /** Our {@code NMethodClosure} has these behind the address of its one function. */
   private static final int NEXT = 8;
 
   private static final int END = 16;
+  private static final int SHARED = 24;
+  private static final int LOCAL = 28;
   private static final long LIST = list();
 
-  private LocalCode() {}
+  private RunningCode() {}
+
+  public static Count count() {
+    return list(0, 0);
+  }
 
   /**
-   * For each method that runs such code, the address of its class. That class may be gone by now,
+   * For each method that runs local code, the address of its class. That class may be gone by now,
    * so an address is only good for comparing.
    */
-  public static long[] holders() {
+  public static long[] localHolders() {
     long list = Raw.UNSAFE.allocateMemory((long) MOST * Long.BYTES);
     try {
-      long end = Native.run(LIST, null, null, list, list + (long) MOST * Long.BYTES);
-      long[] holders = new long[(int) (end - list) / Long.BYTES];
+      long[] holders = new long[Math.min(list(list, MOST).local, MOST)];
       for (int i = 0; i < holders.length; i++) {
         holders[i] = Raw.word(list + (long) i * Long.BYTES);
       }
@@ -43,33 +54,44 @@ public final class LocalCode {
     }
   }
 
+  private static Count list(long list, int capacity) {
+    long counts = Native.run(LIST, null, null, list, list + (long) capacity * Long.BYTES);
+    return new Count((int) counts, (int) (counts >>> Integer.SIZE));
+  }
+
   private static long list() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    Word visitor = p.buffer(END + Long.BYTES);
+    Word visitor = p.buffer(SHARED + Long.BYTES);
     p.store(visitor, NEXT, vm.a);
     p.store(visitor, END, vm.b);
+    p.store(visitor, SHARED, Word.ZERO);
     Reliances.visitAllCode(p, visitor, lister());
-    vm.give(p.load(visitor, NEXT));
+    vm.give(p.load(visitor, SHARED)); // Both counts.
     return vm.finish();
   }
 
   private static long lister() {
     Procedure p = new Procedure();
     Label done = p.label();
+    Label local = p.label();
     Word visitor = p.argument(0);
     Word code = p.argument(1);
     p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), done);
-    p.jumpIf(p.load(code, Header.NAME), Test.EQUAL, Word.of(Reliances.NAME), done);
     Reliances.jumpIfUnloading(p, code, done);
     Word method = p.load(code, Header.METHOD);
     p.jumpIf(p.load(method, VmMethod.CODE), Test.UNEQUAL, code, done);
+    p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(Reliances.NAME), local);
+    p.store(visitor, SHARED, p.add(p.load(visitor, SHARED, 4), 1), 4);
+    p.jump(done);
+    p.mark(local);
     Word bytecode = p.load(method, VmTables.offset("Method::_constMethod"));
     Word pool = p.load(bytecode, VmTables.offset("ConstMethod::_constants"));
     Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
     Word boot = Word.of(Libjvm.symbol(Unexported.CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA));
     Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
     p.jumpIf(loader, Test.EQUAL, p.load(boot, 0), done);
+    p.store(visitor, LOCAL, p.add(p.load(visitor, LOCAL, 4), 1), 4);
     Word next = p.load(visitor, NEXT);
     p.jumpIf(next, Test.EQUAL, p.load(visitor, END), done);
     p.store(next, 0, holder);

@@ -1,4 +1,4 @@
-package fleetwarm.hotspot.receiver;
+package fleetwarm.hotspot.memory;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
@@ -14,14 +14,14 @@ import fleetwarm.hotspot.vm.VmProcedure;
  * code make it mark after the boot. A warm instance has few of either, and could keep its whole
  * initial heap for good. See journal/resident-memory.md.
  */
-final class HeapSizing {
+public final class HeapSizing {
   private static final String CAUSE = "CodeCache GC Threshold";
   private static final int MOST_CAUSES = 32;
 
   private HeapSizing() {}
 
   /** Has G1 start to mark, as the code cache would, unless the heap is as small as it may be. */
-  static void reconsider() {
+  public static void reconsider() {
     if (VmFlags.isOn("UseG1GC")
         && Runtime.getRuntime().totalMemory() > VmFlags.get("MinHeapSize")) {
       VmProcedure vm = new VmProcedure();
