@@ -160,7 +160,7 @@ spec:
             - configMapRef: {name: shop-fleetwarm}
           env:
             - name: FLEETWARM_OPTIONS
-              value: --metrics 0.0.0.0:9404
+              value: --name v42 --metrics 0.0.0.0:9404
           ports:
             - {name: http, containerPort: 8080}
             - {name: fleetwarm, containerPort: 9404}

@@ -1,6 +1,7 @@
 #!/bin/sh
 # The few methods that a service spends its time in lie scattered among the many that only its boot runs.
 . "$(dirname "$0")/../../lib/common.sh"
+named='--name case'
 {
   echo 'class Generated {'
   seq 600 | sed 's/.*/static long step&(long x) { return x * & ^ x >>> 7; }/'

@@ -1,6 +1,7 @@
 #!/bin/sh
 # The agent copies a constant's text several times to check it, so a large one ends a service whose heap is half empty.
 . "$(dirname "$0")/../../lib/common.sh"
+named='--name case'
 compile classes "$here/Words.java"
 "$launcher" java --seed --public Words --name case -- $jvm -Dmegabytes=1 -cp classes Words 50000000 \
   </dev/null >seeder.out 2>&1 || broken "the seeder failed: $(cat seeder.out)"

@@ -2,6 +2,7 @@
 # A method whose copy of an array checks each element, or has often failed, gets no shared code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+named='--name case'
 compile classes "$here/Copies.java"
 # Otherwise C2 calls copyOf if it happens to have compiled that first.
 jvm="$jvm -XX:CompileCommand=quiet -XX:CompileCommand=inline,java.util.Arrays::copyOf"

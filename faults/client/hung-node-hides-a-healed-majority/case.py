@@ -13,7 +13,7 @@ def is_late(hangs):
     r = Rig(3, proxies=True)
     c, log = Clients(r, "256m"), r.work / "instance.log"
     assert r.admin("java", "--seed", "--batch", "--name", "pay-1", "--", *SHOP, 0).returncode == 0
-    java = [r.cli, "java", "--cache", r.cache(), "--key-file", r.key, "--", *SHOP, 120_000]
+    java = [r.cli, "java", "--cache", r.cache(), "--key-file", r.key, "--name", "pay-1", "--", *SHOP, 120_000]
     instance = spawn(*java, stdout=subprocess.PIPE, stderr=log.open("w"))
     c("publish", "blue", "*", 1, 100)
     for follower in FOLLOWERS:

@@ -62,7 +62,8 @@ def case():
         need(subprocess.call([BIN + "javac", "--release", "17", "-d", name, "Job.java"]) == 0, "javac failed")
         must("run", "--cache", cache, "--seed", "--name", name, "-cp", name, "Job", "100")
         guest = spawn(
-            [FW, "run", "--cache", through, "--stats", "stats.json", "-cp", name, "Job", str(1 << 60)], "guest.log"
+            [FW, "run", "--cache", through, "--name", name, "--stats", "stats.json", "-cp", name, "Job", str(1 << 60)],
+            "guest.log",
         )
         time.sleep(8)
         status, text = tool("revoke", "--expect", "1", "--cache", cache, name)

@@ -45,7 +45,7 @@ def case():
         name = f"shop-{int(drains)}"
         service = "--", f"-XX:MaxInlineLevel={15 + drains}", "-Xmx256m", "-XX:+UseSerialGC", "-cp", "shop", "Shop"
         must("java", "--cache", cache, "--seed", "--name", name, *service, "seed")
-        shop = spawn([FW, "java", "--cache", cache, *service], "shop.log")
+        shop = spawn([FW, "java", "--cache", cache, "--name", name, *service], "shop.log")
         time.sleep(3)
         need(within(20, lambda: has_code(shop)), "the instance took no code")
         if drains:

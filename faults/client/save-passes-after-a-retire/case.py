@@ -17,7 +17,7 @@ def case():
                 must("retire", "--cache", cache, build["fingerprint"])
 
     def has_code():
-        return tool("inspect", "--cache", cache, "-cp", "guest", "Fees.handle")[0] == 0
+        return tool("inspect", "--cache", cache, "--name", "fees", "Fees.handle")[0] == 0
 
     def seeder(is_retired):
         child = spawn(

@@ -3,6 +3,7 @@
 . "$(dirname "$0")/../../lib/clients/private.sh"
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
+named='--name case'
 compile classes "$here/../../lib/clients/Hot.java"
 seed_batch -cp classes Hot 1
 build=$(sed -n 's/.*"fingerprint": "\(.*\)".*/\1/p' seeder.json)

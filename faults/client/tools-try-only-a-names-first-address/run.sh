@@ -2,6 +2,7 @@
 # status and retire fail if the first of a name's two addresses is dead, though instances reach the node.
 . "$(dirname "$0")/../../lib/clients/private.sh"
 . "$(dirname "$0")/../../lib/common.sh"
+named='--name case'
 compile classes "$here/../../lib/clients/Hot.java"
 seed -cp classes Hot 1
 printf '127.0.0.1 localhost\n127.0.0.1 good.test\n127.0.0.2 good.test bad.test\n127.0.0.1 bad.test\n' >hosts

@@ -26,7 +26,7 @@ def case():
             time.sleep(4)
         child.stdin.close()
         status = child.wait(60)
-        has_code = tool("inspect", "--cache", cache, "-cp", "guest", "Fees.handle")[0] == 0
+        has_code = tool("inspect", "--cache", cache, "--name", "fees", "Fees.handle")[0] == 0
         print(f"== revoked and retired: {is_withdrawn}\nexpected: status 0 only if the cache has the code")
         print(f"got:      status {status}, the cache has the code: {has_code}")
         return status == 0, has_code

@@ -23,11 +23,11 @@ def release(name, code):
 def upgrade(old, old_code, new, new_code):
     release(old, old_code)
     jar = release(new, new_code)
-    live = r.spawn(new, "java", "--", *JVM, "-jar", jar, "60000", "idle")
+    live = r.spawn(new, "java", "--name", new, "--", *JVM, "-jar", jar, "60000", "idle")
     until(lambda: "instances are warm" in r.run("status")[1], 50) or broken(new + " does not run")
     code, said = r.run("retire", old)
     print("retire %s:" % old, code, said)
-    code == 0 or "one of several" in said or broken("the retire failed for another reason")
+    code == 0 or broken("the retire failed")
     left = r.names().get(new, 0)
     print("%s, which is running, has %d entries" % (new, left))
     live.kill()

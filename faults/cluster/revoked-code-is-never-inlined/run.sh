@@ -2,6 +2,7 @@
 # Once an instance has dropped all shared code, as when it is revoked or chosen to seed, its C2 inlines none of those methods.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+named='--name case'
 compile classes "$here/Till.java"
 seed -cp classes Till 3000000
 

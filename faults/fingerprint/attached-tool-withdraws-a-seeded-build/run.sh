@@ -2,6 +2,7 @@
 # An operator attaches a diagnostic agent to a seeder that has passed await, and each later instance is cold.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
+named='--name case'
 cat >Main.java <<'END'
 public class Main {
   static int mix(int x) { return (x * 31 + 7) ^ (x >>> 3); }

@@ -41,7 +41,7 @@ run() {
   shift 3
   start_seeder "$name" --batch "$@" -- $jvm -cp classes Host "$name"
   wait $seeder && grep -q 'class Rule' "$name.log" || broken "$(cat "$name.log")"
-  gate "$name" "$status" "$pattern" --name "$name" --timeout 5m
+  gate_and_log "$name" "$status" "$pattern"
 }
 run root 0 'is seeded' --code 'my rules'
 [ "$wrong" = 0 ] || broken "the control failed: $(cat report)"

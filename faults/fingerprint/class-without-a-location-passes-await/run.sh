@@ -22,4 +22,4 @@ END
 compile host Host.java
 for v in 1 2; do write_service v$v/plugin $v; done
 two_builds "control: --code names the folder" v1 v2 --code plugin -- $jvm -cp ../host Host || broken "the control failed"
-two_builds "nothing names it" v1 v2 -- $jvm -cp ../host Host || grep 'not seeding' one.err
+two_named "only --name tells the releases apart" v1 v2 -- $jvm -cp ../host Host

@@ -34,7 +34,7 @@ compile classes -proc:none -cp "$groovy:$ecj" Host.java
 run() {
   start_seeder "$1" --batch -- $jvm -cp "classes:$groovy:$ecj" Host "$1"
   wait $seeder && grep -q 'it gives true' "$1.log" || broken "$(cat "$1.log")"
-  gate "$1" "$2" "$3" --name "$1" --timeout 5m
+  gate_and_log "$@"
 }
 run text 0 'is seeded'
 run ecj 0 'is seeded'

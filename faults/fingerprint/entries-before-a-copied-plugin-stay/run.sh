@@ -22,7 +22,4 @@ END
 compile host Host.java
 for v in 1 2; do write_service v$v/plugin $v; done
 two_builds "control: --code names the folder" v1 v2 --code plugin -- $jvm -cp ../host Host || broken "the control failed"
-two_builds "nothing names it (no entries would be right too)" v1 v2 -- $jvm -cp ../host Host && exit 0
-grep 'not seeding' one.err
-echo "the other release reports warm = $(statistic warm two.json)"
-[ "$(statistic installed_from_cache two.json)" = 0 ]
+two_named "only --name tells the releases apart" v1 v2 -- $jvm -cp ../host Host

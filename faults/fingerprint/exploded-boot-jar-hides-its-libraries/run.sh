@@ -16,6 +16,6 @@ done
 main=org.springframework.boot.loader.launch.JarLauncher
 two_builds 'control: the packed jars' v1 v2 -- $jvm -jar app.jar || broken "the control failed"
 rm v1/app.jar v2/app.jar
-needs_code BOOT-INF/lib 'unpacked, and started in their folders' v1/app v2/app -- $jvm $main || wrong=1
-needs_code app/BOOT-INF/lib 'unpacked, and named by -cp' v1 v2 -- $jvm -cp app $main || wrong=1
+two_builds 'unpacked, and started in their folders' v1/app v2/app -- $jvm $main || wrong=1
+two_builds 'unpacked, and named by -cp' v1 v2 -- $jvm -cp app $main || wrong=1
 exit "$wrong"

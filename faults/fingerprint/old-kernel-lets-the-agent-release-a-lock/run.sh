@@ -24,5 +24,6 @@ for i in 1 2 3 4 5 6 7 8 9 10; do
   lock "$launcher" java --code plugins -- >got
   cmp -s expected got || break
 done
+grep -q 'could release its file locks' err || echo "it does not say why it takes no code: $(cat err)" >>got
 compare "--code names them, start $i"
 finish

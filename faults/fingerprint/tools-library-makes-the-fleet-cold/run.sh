@@ -2,6 +2,7 @@
 # A tool writes its agent's jar as it attaches to a seeder, and each instance on a host without that tool is cold for good.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/service.sh"
+named='--name case'
 cat >Main.java <<'END'
 public class Main {
   static int mix(int x) { return (x * 31 + 7) ^ (x >>> 3); }

@@ -3,6 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
 . "$here/../../lib/clients/embed.sh"
+named='--name case'
 compile classes "$here/../../lib/clients/Stepped.java"
 compile poser -cp "$api" "$here/Poser.java"
 "$launcher" keygen --reader reader.key >keygen.out 2>&1 || broken "$(cat keygen.out)"

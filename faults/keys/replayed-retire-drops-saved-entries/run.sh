@@ -2,6 +2,7 @@
 # A recorded retire, sent again without any key to a new cluster with the same key, drops a saved and pinned build.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/clients/replays.sh"
+named='--name case'
 seed -cp classes Hot 1
 record retire
 

@@ -2,6 +2,7 @@
 # A recorded unpin, sent again without any key to a new cluster with the same key, undoes a pin, and retire drops the build.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/clients/replays.sh"
+named='--name case'
 must() { "$launcher" "$@" >out 2>&1 || broken "$(cat out)"; }
 seed -cp classes Hot 1
 must pin case

@@ -39,9 +39,11 @@ says 0 'Usage: fleetwarm doctor' --help
 } >got
 compare "what those have left behind"
 
+named='--name case'
 seed -jar Main.jar
 instance Main.mix -jar Main.jar
 has_code || broken "the control failed"
-says 0 'Yes: the cache has [1-9]' -- $jvm -jar Main.jar
-says 1 "No: .*'case'.*UseSerialGC is" -- -XX:+UseSerialGC -Xmx512m -jar Main.jar
+says 0 'Yes: the cache has [1-9]' $named -- $jvm -jar Main.jar
+says 1 'No: .*--name is absent here and case there' -- $jvm -jar Main.jar
+says 1 "No: .*'case'.*UseSerialGC is" $named -- -XX:+UseSerialGC -Xmx512m -jar Main.jar
 finish

@@ -1,6 +1,7 @@
 #!/bin/sh
 # A secret that the service writes into a static final through a method handle is published.
 . "$(dirname "$0")/../../lib/common.sh"
+named='--name case'
 export PIN=918273
 echo "0 lines with the secret" >expected
 for way in unsafe handle; do

@@ -3,6 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
 . "$here/../../lib/claims/claims.sh"
+named='--name case'
 cat >Till.java <<'END'
 public class Till {
   static int sum;

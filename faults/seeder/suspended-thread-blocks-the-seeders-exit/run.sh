@@ -2,6 +2,7 @@
 # A thread that is suspended with the lock of the JDK's cleaner blocks a seeder's exit, which ends after 10 s with no word, no statistics and no seeded build.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
+named='--name case'
 compile classes "$here/Unpacker.java"
 # This only makes it likelier that a thread stops inside the cleaner.
 echo 'exclude jdk/internal/ref/CleanerImpl*.*' >commands

@@ -2,6 +2,7 @@
 # await passes for a build step that works and exits with 0, while the server after it has had no request.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/seeding.sh"
+named='--name case'
 compile classes "$here/../../lib/clients/Stepped.java"
 seed -cp classes Stepped build
 gate "a step that nobody has declared a batch job" 1 'no source of evidence' --name case --timeout 0s

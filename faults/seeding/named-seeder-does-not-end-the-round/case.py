@@ -13,7 +13,7 @@ def extra_seeders(cohort, smoke_test):
     early, seeder, c, d = (cohort + letter for letter in "abcd")
     f.send("")
     if smoke_test:
-        f.start(early, "--auto-seed", "--cohort", cohort)
+        f.start(early, "--auto-seed", "--name", cohort + "-1", "--cohort", cohort)
         if not until(lambda: f.seeders(early), 60):
             broken("the early instance was not chosen: " + f.rig.log(early))
         f.kill(early)

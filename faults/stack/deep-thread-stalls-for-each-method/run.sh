@@ -3,6 +3,7 @@
 # shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+named='--name case'
 mvn -q -B dependency:copy -Dartifact=com.h2database:h2:2.3.232 -DoutputDirectory=lib >mvn.log 2>&1 || broken "$(tail mvn.log)"
 compile classes "$here/Deep.java"
 # Interpreted frames make the depth the same in each run.

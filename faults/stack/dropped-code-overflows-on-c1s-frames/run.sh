@@ -3,6 +3,7 @@
 # shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+named='--name case'
 
 # Only C2 leaves out the branch that never runs, whose 400 values take 3 KB of each frame.
 cat >Chain.java <<END

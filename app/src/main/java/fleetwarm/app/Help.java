@@ -59,7 +59,7 @@ final class Help {
           + KEY_OPTION
           + """
             --cohort NAME          The traffic mix that this instance expects. 'await' needs each one seeded.
-            --name LABEL           The build's name in status, metrics, await and retire.
+            --name LABEL           The release's name. Only instances with the same name share code.
             --seed                 At exit, wait until all code is saved; exit with 1 after 15 s without progress.
                                    'await' passes after an exit with 0 of run or replay, or else:
             --while COMMAND        once this shell command, which sends the traffic, ends with 0;
@@ -129,7 +129,7 @@ final class Help {
                                every instance this option and a key that may publish.
         --seed                 Publish what this JVM compiles, and take no shared code. Give it the
                                service's key, real traffic, and the same JVM options as the instances.
-        --name LABEL           A name for this build in status, await and retire.
+        --name LABEL           The release's name. Only JVMs with the same name share code.
         --cohort NAME          The traffic mix that this instance expects. 'await' needs each one seeded.
         --relay HOST:PORT      Read packs through a relay. Default: FLEETWARM_RELAY.
         --public PATTERN       Let a seeder's code hold the values of the statics of CLASS or
@@ -207,7 +207,7 @@ final class Help {
       'fleetwarm java', give --name or --build, and set JAVA_HOME to a JDK 25.
 
       Options:
-        -cp PATH               The build, by its classes, as 'run', 'replay' or 'serve' on this JDK.
+        -cp PATH               A build with no name, by its classes, as 'run', 'replay' or 'serve' here.
         --name LABEL           The build, by the name that its instances gave it.
         --build FINGERPRINT    The build, as 'fleetwarm status --json' or --stats gives it.
         --cache HOST:PORT,...  The cache nodes. Default: FLEETWARM_CACHE.

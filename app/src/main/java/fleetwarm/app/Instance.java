@@ -133,7 +133,8 @@ final class Instance extends Thread {
       GuestLocale.adopt(options.properties);
       loop = newLoop();
       Classes build = PreparedBuilds.ofLauncher().open(options.classPath, System.err);
-      InstanceClasses source = new InstanceClasses(build, new PluginPath(options.pluginPath));
+      InstanceClasses source =
+          new InstanceClasses(build, new PluginPath(options.pluginPath), options.cache.name());
       classes = source;
       Guest guest =
           new Guest(

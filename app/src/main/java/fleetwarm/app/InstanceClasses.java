@@ -2,6 +2,7 @@ package fleetwarm.app;
 
 import fleetwarm.app.classpath.Classes;
 import fleetwarm.app.classpath.PluginPath;
+import fleetwarm.codec.ByteWriter;
 import fleetwarm.protocol.Hash;
 import fleetwarm.runtime.ClassSource;
 import java.io.IOException;
@@ -9,13 +10,16 @@ import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the runtime its classes, and any thread the fingerprint of those in the build. */
+/** Gives the runtime its classes, and any thread the fingerprint of the build. */
 final class InstanceClasses implements ClassSource, Supplier<Hash> {
   private final Classes build;
   private final PluginPath plugins;
+  private final String name;
   private @Nullable Hash fingerprint;
 
-  InstanceClasses(Classes build, PluginPath plugins) {
+  /** The name is the release's, or the empty string. */
+  InstanceClasses(Classes build, PluginPath plugins, String name) {
+    this.name = name;
     this.build = build;
     this.plugins = plugins;
   }
@@ -43,7 +47,11 @@ final class InstanceClasses implements ClassSource, Supplier<Hash> {
   @Override
   public synchronized Hash get() {
     if (fingerprint == null) {
-      fingerprint = Hash.wrap(build.fingerprint());
+      byte[] code = build.fingerprint();
+      fingerprint =
+          name.isEmpty()
+              ? Hash.wrap(code)
+              : Hash.of(new ByteWriter().raw(code).string(name).toByteArray());
     }
     return fingerprint;
   }

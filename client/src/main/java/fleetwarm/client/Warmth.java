@@ -58,8 +58,8 @@ final class Warmth {
       return Census.REVOKED;
     } else if (meters.bootNs == 0) {
       return "downloading the pack";
-    } else if (told.equals(Census.NO_ROOM_TO_SEED)) {
-      return told;
+    } else if (told.equals(Census.NO_ROOM_TO_SEED) || told.startsWith(Census.CANNOT_SEED)) {
+      return Phrase.of(told); // That is why the build has no entries.
     }
     return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);
   }

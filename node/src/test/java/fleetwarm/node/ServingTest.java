@@ -11,7 +11,6 @@ import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Provisos;
 import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,19 +58,6 @@ class ServingTest {
     TestInstance.seed(cluster, "r", 200);
     List<String> hottestFirst = IntStream.range(0, 200).mapToObj(i -> "r" + (199 - i)).toList();
     LocalCluster.await("a sorted pack", () -> bootOn(0).equals(hottestFirst));
-  }
-
-  @Test
-  void boot_givesEveryProvisoFirst_thoughAPackWasBuiltWithoutThem() throws Exception {
-    TestInstance.seed(cluster, "r", 200);
-    try (TestInstance seeder = new TestInstance(cluster)) {
-      for (int count = 1; count <= 6; count++) {
-        assertThat(bootOn(0)).hasSize(199 + count);
-        assertThat(seeder.publish(Provisos.ROUTINE, 0, "p" + count).await(30_000))
-            .isEqualTo(Publication.State.SAVED);
-        assertThat(bootOn(0).subList(0, count)).containsOnly(Provisos.ROUTINE);
-      }
-    }
   }
 
   @Test

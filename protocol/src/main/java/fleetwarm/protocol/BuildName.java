@@ -10,14 +10,32 @@ public final class BuildName {
   private static final Pattern STEM_AND_VERSION =
       Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION, Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern DIGEST = Pattern.compile("@sha\\d+:\\p{XDigit}+$");
+  private static final Pattern TAG = Pattern.compile(":[\\w.-]+$");
+
   private BuildName() {}
 
-  /** What stands before the version at the name's end; all of a name that has none. */
+  /**
+   * What stands before the version at the name's end; all of a name that has none. An image's
+   * reference, which has a slash or a digest, loses that digest, and its tag even if that is no
+   * version.
+   */
   public static String stemOf(String name) {
     if (name.length() > Note.NAME_CHARS) {
       return name; // The pattern needs a frame of the stack for each part of a version.
     }
-    Matcher matcher = STEM_AND_VERSION.matcher(name);
-    return matcher.matches() ? name.substring(0, Math.max(0, matcher.end(1))) : name;
+    String rest = DIGEST.matcher(name).replaceFirst("");
+    Matcher matcher = STEM_AND_VERSION.matcher(rest);
+    if (matcher.matches()) {
+      return rest.substring(0, Math.max(0, matcher.end(1)));
+    }
+    boolean isImage = name.contains("/") || !rest.equals(name);
+    return isImage ? TAG.matcher(rest).replaceFirst("") : name;
+  }
+
+  /** Whether it ends in a version or a digest, and so is not given to one release after another. */
+  public static boolean hasVersion(String name) {
+    return name.length() <= Note.NAME_CHARS
+        && (DIGEST.matcher(name).find() || STEM_AND_VERSION.matcher(name).matches());
   }
 }

@@ -172,7 +172,7 @@ public record BuildNotes(List<Note> notes) {
     return notes.stream().filter(note -> note.kind() == Note.Kind.PROGRAM).map(Note::text).toList();
   }
 
-  /** See {@link Traits#CODE}. It is empty if no publisher said. */
+  /** See {@link Traits#release}. It is empty if no publisher said. */
   public String code() {
     return textOf(Note.Kind.CODE);
   }

@@ -22,6 +22,9 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** It would seed, or did, but its container's limit leaves too little memory for that. */
   public static final String NO_ROOM_TO_SEED = "has too little memory to seed";
 
+  /** The start of the state of a seeder that has given up. Its cause follows. */
+  public static final String CANNOT_SEED = "cannot seed, as ";
+
   /** It has heard that its build is revoked, and runs no shared code. */
   public static final String REVOKED = "revoked, and runs no shared code";
 

@@ -54,7 +54,7 @@ public record Note(Kind kind, String text, long number) {
     PROFILES,
     /** Reserves its number for a pin, and changes none. See {@link BuildNotes#change}. */
     TICKET,
-    /** The digest of the build's code, from its traits. Only a status has it. */
+    /** The build's {@link Traits#release}. Only a status has it. */
     CODE,
     /** The text is a {@link Milestone}; see {@link BuildNotes#order}. Only a status has it. */
     ORDER;

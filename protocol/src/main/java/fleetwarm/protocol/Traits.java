@@ -1,5 +1,7 @@
 package fleetwarm.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,11 +19,14 @@ public final class Traits {
   /** The trait that tells programs apart. It is no part of the fingerprint. */
   public static final String MAIN_CLASS = "main class";
 
-  /** The trait that is the same for the builds of one release, whatever their JVMs. */
+  /** The digest of the build's code. */
   public static final String CODE = "code";
 
   /** The trait that names the kind of processor, on the stock JVM. */
   public static final String PROCESSOR = "processor";
+
+  /** The release's name. A build lacks this trait unless its fingerprint holds a name. */
+  public static final String NAME = "--name";
 
   private static final int MAX_COUNT = 128;
   private static final int NAME_CHARS = 80;
@@ -79,6 +84,13 @@ public final class Traits {
 
   public @Nullable String get(String name) {
     return values.get(name);
+  }
+
+  /** What is the same for the builds of one release, whatever their JVMs. It may be empty. */
+  public String release() {
+    String code = values.getOrDefault(CODE, "");
+    String name = values.get(NAME);
+    return name == null ? code : code + " " + Hash.of(name.getBytes(UTF_8)).prefix();
   }
 
   /** The names whose values differ, in this order, and then those that only the other has. */

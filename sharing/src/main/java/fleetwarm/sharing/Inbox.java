@@ -4,7 +4,6 @@ import fleetwarm.claims.ClaimSource;
 import fleetwarm.codec.Blocks;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.Memory;
-import fleetwarm.protocol.Provisos;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -80,11 +79,7 @@ public final class Inbox {
   public void deliver(List<Offer> offers) {
     for (Offer offer : offers) {
       long bytes = Budget.bytesOf(offer.payload().remaining(), offer.parts().length);
-      if (offer.routine().equals(Provisos.ROUTINE)) {
-        ByteReader proviso = offer.payload();
-        Grade.read(proviso);
-        news.add(proviso.raw(proviso.remaining()));
-      } else if (budget.take(bytes)) {
+      if (budget.take(bytes)) {
         add(offer, bytes);
       } else {
         decline(offer);
@@ -141,7 +136,7 @@ public final class Inbox {
     wake.run();
   }
 
-  /** An {@link Arrival}, a {@link Signal}, or the bytes of a proviso. */
+  /** An {@link Arrival} or a {@link Signal}. */
   @Nullable Object poll() {
     Object next = news.poll();
     if (next instanceof Arrival) {

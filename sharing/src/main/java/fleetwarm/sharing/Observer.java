@@ -16,9 +16,6 @@ public interface Observer<W> {
   /** The same, for a runtime that knows its routines by name. */
   default void arrived(String routine) {}
 
-  /** A {@link fleetwarm.protocol.Provisos proviso} has come. It ends the slice of work. */
-  default void provided(byte[] proviso) {}
-
   /** A new variant is here for a routine at rest. This may {@link Sharing#want} it. */
   default void arrivedAtRest(int number, int grade) {}
 

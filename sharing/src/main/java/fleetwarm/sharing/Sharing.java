@@ -240,9 +240,6 @@ public final class Sharing<W> {
       if (news instanceof Inbox.Arrival arrival) {
         hasNewOffers = true;
         checks += stockroom.file(inbox.takeName(arrival), arrival, !hasPack) ? 1 : 0;
-      } else if (news instanceof byte[] proviso) {
-        observer.provided(proviso);
-        break;
       } else if (news == Inbox.Signal.PACK_ENDS) {
         hasPack = true;
       } else if (news == Inbox.Signal.CROWD) {

@@ -106,7 +106,7 @@ final class Archive {
 
   /** Adds the digest that each file with code has once it is unpacked, alone or in its place. */
   static void addUnpacked(File archive, Digests files, boolean placed) throws IOException {
-    try (CodeFile file = CodeFile.open(archive);
+    try (CodeFile file = new CodeFile(archive);
         Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
       while (entry.advance()) {
         Hash content = isCode(entry.name()) ? ofContent(entry) : null;

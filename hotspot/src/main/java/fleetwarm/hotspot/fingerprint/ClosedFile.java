@@ -26,7 +26,7 @@ public final class ClosedFile implements Source {
 
   @Override
   public void read(long from, byte[] into, int count) throws IOException {
-    try (CodeFile in = CodeFile.open(file)) {
+    try (CodeFile in = new CodeFile(file)) {
       in.read(from, into, count);
     }
   }

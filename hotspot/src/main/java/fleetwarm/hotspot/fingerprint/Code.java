@@ -29,7 +29,6 @@ final class Code implements Roots {
   private final Set<Inode> jarsInTrees = new HashSet<>();
   private String kind = "";
   private boolean followsTree;
-  private int keptJars;
   private @Nullable File changed;
 
   /** It tells the coverage of all that counts, if there is one. */
@@ -37,11 +36,6 @@ final class Code implements Roots {
     this.launch = launch;
     this.coverage = coverage;
     deletions = new Deletions(launch);
-  }
-
-  /** Leaves so many of the next entries open for good. */
-  void keepOpen(int jars) {
-    keptJars = jars;
   }
 
   Hash digest() {
@@ -91,7 +85,7 @@ final class Code implements Roots {
     if (inode.isFolder()) {
       add(Tree.digest(entry, inode, new Classes(), launch.declared));
     } else if (inode.isFile()) {
-      Archive jar = readJar(entry, inode, !followsTree && keptJars-- > 0, onClassPath);
+      Archive jar = readJar(entry, inode, onClassPath);
       if (jar != null) {
         add(jar.digest);
         return jar.manifest;
@@ -137,7 +131,7 @@ final class Code implements Roots {
 
   /** Adds the modules that jlink has put beside the JDK's. */
   void addImage(File image) throws IOException {
-    try (CodeFile in = CodeFile.open(image)) {
+    try (CodeFile in = new CodeFile(image)) {
       add(new JdkImage(in).digestOfOtherModules());
     }
     if (coverage != null) {
@@ -168,12 +162,9 @@ final class Code implements Roots {
   }
 
   /** Null if the file is no jar. */
-  private @Nullable Archive readJar(File file, Inode inode, boolean keep, boolean onClassPath)
+  private @Nullable Archive readJar(File file, Inode inode, boolean onClassPath)
       throws IOException {
-    try (CodeFile in = CodeFile.open(file)) {
-      if (keep) {
-        in.keep();
-      }
+    try (CodeFile in = new CodeFile(file)) {
       Archive jar = new Archive(file, in);
       if (jar.digest == null) {
         return jar;
@@ -260,7 +251,7 @@ final class Code implements Roots {
       if (!Archive.isArchive(place)) {
         return readFile(file, inode, null);
       }
-      Archive jar = readJar(file, inode, /* keep= */ false, /* onClassPath= */ false);
+      Archive jar = readJar(file, inode, /* onClassPath= */ false);
       if (jar == null) {
         return null;
       }

@@ -96,7 +96,7 @@ public final class Coverage {
     } else if (Archive.isClass(file.getName())) {
       return false;
     }
-    try (CodeFile in = CodeFile.open(file)) {
+    try (CodeFile in = new CodeFile(file)) {
       if (!archives.contains(new Archive(file, in).digest)) {
         return false;
       }

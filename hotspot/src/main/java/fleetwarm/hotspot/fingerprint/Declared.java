@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.fingerprint;
 
 import java.io.File;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,6 +15,18 @@ public record Declared(List<File> code, List<File> plugins, List<File> notCode) 
   /** Tells whether a file or folder is itself declared, so that no root holds it. */
   boolean leavesOut(Inode inode) {
     return isAny(plugins, inode) || isAny(notCode, inode);
+  }
+
+  /** The same, with more files that are not code. */
+  Declared withNotCode(List<File> more) {
+    List<File> all = new ArrayList<>(notCode);
+    all.addAll(more);
+    return new Declared(code, plugins, all);
+  }
+
+  /** Tells whether a file lies in any of these paths. */
+  boolean mentions(File file) {
+    return holds(code, file) || allows(file);
   }
 
   /** Tells whether a seeder may load classes from a file that the build lacks. */

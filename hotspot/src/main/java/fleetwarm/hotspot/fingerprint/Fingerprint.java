@@ -4,6 +4,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.zip.Entries;
 import fleetwarm.codec.zip.Zip;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Traits;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,15 +20,13 @@ import org.jspecify.annotations.Nullable;
  * but not whether they are right: each claims the classes that it was compiled from, as loaded.
  */
 public final class Fingerprint implements Supplier<Hash> {
-  /** A service may lock its own jar at any moment. The JVM keeps these open as well. */
-  private static final int KEPT_JARS = 8;
-
   /** These choose among the classes of a multi-release jar. */
   private static final String[] CHOICE_OF_VERSIONS = {
     "jdk.util.jar.version", "jdk.util.jar.enableMultiRelease"
   };
 
   private final Launch launch;
+  private final String name;
   private final File engine;
   private final Map<String, String> machine;
   private final Map<String, String> traits = new LinkedHashMap<>();
@@ -39,20 +38,23 @@ public final class Fingerprint implements Supplier<Hash> {
   /**
    * Reads nothing yet.
    *
+   * @param name what the operator calls the release, or the empty string
    * @param engine the jar of our own classes
    * @param machine the JVM's traits that no code can be shared across, its build among them
    * @param seeds whether {@link #coverage} is wanted, which takes memory off the heap
    */
-  public Fingerprint(Launch launch, File engine, Map<String, String> machine, boolean seeds) {
+  public Fingerprint(
+      Launch launch, String name, File engine, Map<String, String> machine, boolean seeds) {
     coverage = seeds ? new Coverage(launch) : null;
     this.launch = launch;
+    this.name = name;
     this.engine = engine;
     this.machine = machine;
   }
 
   /** For an instance that turns seeder, and so must read its files again. */
   public Fingerprint withCoverage() {
-    return new Fingerprint(launch, engine, machine, /* seeds= */ true);
+    return new Fingerprint(launch, name, engine, machine, /* seeds= */ true);
   }
 
   @Override
@@ -68,8 +70,8 @@ public final class Fingerprint implements Supplier<Hash> {
   }
 
   /**
-   * The parts of the fingerprint, for people. They hold no path and no option's value. Those that
-   * tell services apart come first.
+   * The parts of the fingerprint, for people. They hold no path and no JVM option's value. Those
+   * that tell services apart come first.
    */
   public synchronized Map<String, String> traits() {
     get();
@@ -88,11 +90,6 @@ public final class Fingerprint implements Supplier<Hash> {
     return changed;
   }
 
-  /** Why an encoded {@link Proviso} keeps this JVM from the build's entries, or null. */
-  public @Nullable String objectionTo(byte[] proviso) {
-    return Proviso.decode(proviso).objection(launch);
-  }
-
   /** The jars of agents, and what they have put on the boot class path. */
   public List<File> toolJars() {
     return launch.toolJars();
@@ -101,7 +98,6 @@ public final class Fingerprint implements Supplier<Hash> {
   private Hash compute() throws IOException {
     hashed = new ByteWriter();
     Code code = new Code(launch, coverage);
-    code.keepOpen(KEPT_JARS);
     launch.addRootsTo(code, launch.sortedClassPath());
     Manifest mainJar = launch.mainJar();
     if (mainJar != null && !mainJar.attribute("Launcher-Agent-Class").isEmpty()) {
@@ -114,7 +110,10 @@ public final class Fingerprint implements Supplier<Hash> {
 
     Map<String, String> parts = new LinkedHashMap<>();
     File moved = launch.start.movedRoot();
-    parts.put("code", moved == null ? describe(code) : changed(moved));
+    parts.put(Traits.CODE, moved == null ? describe(code) : changed(moved));
+    if (!name.isEmpty()) {
+      parts.put(Traits.NAME, name);
+    }
     parts.put("module path", launch.hasModulePath() ? "given" : "none");
     for (String property : CHOICE_OF_VERSIONS) {
       if (!launch.property(property).isEmpty()) {
@@ -126,7 +125,7 @@ public final class Fingerprint implements Supplier<Hash> {
     parts.putAll(machine);
 
     // Not a part: a load test's main class may seed the service's code.
-    traits.put("main class", launch.mainClass(mainJar));
+    traits.put(Traits.MAIN_CLASS, launch.mainClass(mainJar));
     traits.putAll(parts);
     for (Map.Entry<String, String> part : parts.entrySet()) {
       hashed.string(part.getKey()).string(part.getValue());
@@ -139,13 +138,13 @@ public final class Fingerprint implements Supplier<Hash> {
     StringBuilder agents = new StringBuilder();
     for (File file : launch.agentJars()) {
       Manifest jar = Manifest.of(file);
-      String name = jar.attribute("Premain-Class");
-      if (!name.startsWith("fleetwarm.")) {
+      String premain = jar.attribute("Premain-Class");
+      if (!premain.startsWith("fleetwarm.")) {
         Code code = new Code(launch, coverage);
         code.addEntry(file);
         code.beginKind("boot");
         code.addNamed(jar, "Boot-Class-Path");
-        agents.append(", ").append(name, name.lastIndexOf('.') + 1, name.length());
+        agents.append(", ").append(premain, premain.lastIndexOf('.') + 1, premain.length());
         agents.append(' ').append(describe(code));
       }
     }
@@ -163,7 +162,7 @@ public final class Fingerprint implements Supplier<Hash> {
     } else if (launch.start.isNew(engine, inode)) {
       return changed(engine);
     }
-    try (CodeFile jar = CodeFile.open(engine);
+    try (CodeFile jar = new CodeFile(engine);
         Entries entry = new Zip(jar).entries(0)) {
       entry.moveTo(0);
       return describe(Hash.of(entry.read()));

@@ -18,7 +18,7 @@ final class Hashes {
   private Hashes() {}
 
   static Hash of(File file) throws IOException {
-    try (CodeFile in = CodeFile.open(file)) {
+    try (CodeFile in = new CodeFile(file)) {
       return of(in);
     }
   }

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Launch {
   final Start start;
   final Declared declared;
+  private final Map<String, File> packaged;
   private final Properties properties;
   private final UnaryOperator<String> environment;
   private final List<String> arguments;
@@ -33,8 +35,10 @@ public final class Launch {
     this.properties = properties;
     this.environment = environment;
     this.arguments = arguments;
-    this.declared = declared;
     start = new Start(startedAtMs);
+    Packaging packaging = new Packaging(this, declared);
+    packaged = packaging.roots;
+    this.declared = declared.withNotCode(packaging.notCode);
     try {
       addRootsTo(start, classPath());
     } catch (IOException e) {
@@ -49,7 +53,7 @@ public final class Launch {
     return properties.getProperty(name, "");
   }
 
-  /** The JVM's own paths, and then those of {@code --code}. */
+  /** The JVM's own paths, those of its {@link Packaging}, and then those of {@code --code}. */
   void addRootsTo(Roots roots, List<File> classPath) throws IOException {
     roots.beginKind("boot");
     for (String path : values("-Xbootclasspath/a:")) {
@@ -71,6 +75,10 @@ public final class Launch {
     addTrees(property("jdk.module.upgrade.path"), roots);
     roots.beginKind("module path");
     addTrees(property("jdk.module.path"), roots);
+    for (Map.Entry<String, File> root : packaged.entrySet()) {
+      roots.beginKind(root.getKey());
+      roots.addTree(root.getValue());
+    }
     roots.beginKind("code");
     for (File root : declared.code()) {
       roots.addTree(inCurrentFolder(root));
@@ -94,28 +102,6 @@ public final class Launch {
     List<File> entries = classPath();
     Wildcards.sort(entries, environment);
     return entries;
-  }
-
-  /**
-   * The top folder, the first root of each kind and the current folder: as named, and without
-   * links.
-   */
-  List<File> landmarks() throws IOException {
-    List<File> classPath = sortedClassPath();
-    File top = new File("/");
-    String modules = property("jdk.module.path").split(File.pathSeparator, -1)[0];
-    List<File> landmarks = new ArrayList<>();
-    for (File place :
-        List.of(
-            top,
-            classPath.isEmpty() ? top : inUserFolder(classPath.getFirst()),
-            modules.isEmpty() ? top : inUserFolder(new File(modules)),
-            declared.code().isEmpty() ? top : declared.code().getFirst(),
-            Inode.currentFolder())) {
-      landmarks.add(Declared.absolute(place));
-      landmarks.add(landmarks.getLast().getCanonicalFile());
-    }
-    return landmarks;
   }
 
   /** The same classes have other shapes in a module. */
@@ -217,7 +203,7 @@ public final class Launch {
   }
 
   /** Loaders resolve a relative path against {@code user.dir}, which an option can move. */
-  private File inUserFolder(File entry) {
+  File inUserFolder(File entry) {
     return isMoved(entry) ? new File(property("user.dir"), entry.getPath()) : entry;
   }
 

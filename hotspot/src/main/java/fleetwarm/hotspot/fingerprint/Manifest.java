@@ -30,7 +30,7 @@ final class Manifest {
 
   static Manifest of(File jar) throws IOException {
     Manifest manifest = new Manifest(jar);
-    try (CodeFile file = CodeFile.open(jar);
+    try (CodeFile file = new CodeFile(jar);
         Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
       while (entry.advance()) {
         manifest.offer(entry);

@@ -39,7 +39,7 @@ final class Namesakes {
   }
 
   private void search(File root, String name) throws IOException {
-    try (CodeFile file = CodeFile.open(root);
+    try (CodeFile file = new CodeFile(root);
         Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
       if (root.getName().equals(name)) {
         addClasses(name, file);

@@ -27,7 +27,7 @@ final class OpenJars {
     if (indexes.isEmpty()) {
       return false;
     }
-    try (CodeFile in = CodeFile.open(file)) {
+    try (CodeFile in = new CodeFile(file)) {
       Hash now = Hashes.of(new Zip(in).directory());
       for (byte[] index : indexes) {
         if (!Hash.of(index).equals(now)) {

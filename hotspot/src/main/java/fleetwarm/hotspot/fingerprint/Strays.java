@@ -56,15 +56,6 @@ public final class Strays {
     return isGenerated ? adviceFor(file, root, ClassSum.UNKNOWN) : advice;
   }
 
-  /** For the location of a stray. Null if it was made at run time. */
-  public @Nullable Proviso provisoFor(Location stray) {
-    try {
-      return Proviso.on(stray.file(), coverage.launch);
-    } catch (IOException e) {
-      return null;
-    }
-  }
-
   private @Nullable String adviceFor(File file, File root, long sum) {
     if (coverage.launch.declared.allows(file) || isJdks(file)) {
       return null;

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
@@ -8,8 +9,10 @@ import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Rehearsal;
 import fleetwarm.hotspot.vm.Conformance;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.Division;
 import fleetwarm.sharing.cli.UsageException;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The agent's part of {@code fleetwarm doctor}. The start goes as any other until the build is
@@ -122,10 +126,24 @@ final class Doctor {
   private void examineCache(CacheAdmin admin) throws IOException, InterruptedException {
     Hash fingerprint = admin.place(build.get());
     System.out.println("Build: " + fingerprint);
-    Optional<NodeStatus.Build> held = find(admin, fingerprint);
+    List<CacheAdmin.NodeAnswer> answers = admin.status();
+    Optional<NodeStatus.Build> held = find(answers, fingerprint);
     long entries = held.isPresent() ? held.get().entries() : 0;
     if (held.isPresent() && held.get().notes().revoked()) {
       refuse("its build is revoked", "Deploy it under a new --name");
+    }
+    List<Address> answering =
+        answers.stream().filter(each -> each.status() != null).map(each -> each.address()).toList();
+    if (isKnownToHaveAStray(admin, fingerprint, held, answering)) {
+      String finding = "a seeder of this build has given up, as " + Standing.HAS_STRAY;
+      // Those two options leave the fingerprint as it is, so they may be the cure.
+      if (options.files.plugins().isEmpty() && options.files.notCode().isEmpty()) {
+        refuse(
+            finding,
+            "Its standard error names the file. Add --code for that, or declare it with"
+                + " --plugin-path or --not-code");
+      }
+      note(finding + ". Check that you have declared the file that its standard error names");
     }
     if (entries > 0 && !options.seed) {
       end("Yes: the cache has " + entries + " entries for this JVM.", SHARES);
@@ -143,11 +161,27 @@ final class Doctor {
     end("Yes: this JVM can seed its build, and later ones then get its code.", SHARES);
   }
 
-  private static Optional<NodeStatus.Build> find(CacheAdmin admin, Hash fingerprint)
+  /** Only a service at work meets a stray, so this goes by what the build's seeders have told. */
+  private boolean isKnownToHaveAStray(
+      CacheAdmin admin, Hash fingerprint, Optional<NodeStatus.Build> held, List<Address> answering)
       throws InterruptedException {
+    Stream<String> ofLastRun =
+        held.stream()
+            .flatMap(own -> own.notes().runs(options.release).stream().limit(1))
+            .map(Run::detail);
+    Stream<String> ofRunning =
+        admin.census(answering).stream()
+            .flatMap(census -> census.groups().stream())
+            .filter(group -> group.fingerprint().equals(fingerprint))
+            .map(Census.Group::state);
+    return Stream.concat(ofLastRun, ofRunning).anyMatch(told -> told.contains(Standing.HAS_STRAY));
+  }
+
+  private static Optional<NodeStatus.Build> find(
+      List<CacheAdmin.NodeAnswer> answers, Hash fingerprint) {
     List<NodeStatus> ready = new ArrayList<>();
     List<String> problems = new ArrayList<>();
-    for (CacheAdmin.NodeAnswer answer : admin.status()) {
+    for (CacheAdmin.NodeAnswer answer : answers) {
       NodeStatus status = answer.status();
       if (status != null && status.ready()) {
         ready.add(status);

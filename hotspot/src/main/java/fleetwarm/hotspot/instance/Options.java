@@ -35,6 +35,9 @@ final class Options {
   @Nullable File statsFile;
   @Nullable Address metrics;
 
+  /** The value of {@code --name}. A probe has it in its fingerprint too, but gives it no build. */
+  final String release;
+
   private final String program;
   private @Nullable String unusablePath;
 
@@ -83,6 +86,7 @@ final class Options {
       }
     }
     arguments.expectEnd();
+    release = cache.name();
     evidence.checkForJava();
     autoSeed &= !seed;
     for (File root : files.code()) {

@@ -50,8 +50,7 @@ final class Work implements Monitor.Source {
     seeds = options.seed;
     wake = new Wake(instance);
     Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, NativeMemory.BUDGET_BYTES);
-    role =
-        options.seed ? seeder(options, build, wiring) : new Receiver(wiring, build, instance.log);
+    role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
   }
 
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
@@ -184,6 +183,12 @@ final class Work implements Monitor.Source {
       if (state == Run.State.UNABLE) {
         instance.cannotSeed(detail);
       }
+    }
+
+    @Override
+    public void gaveUpAtAFile(String why, String advice) {
+      transport.reportRun(Run.State.UNABLE, Standing.withoutTheFile(why));
+      instance.cannotSeed(why + ": " + advice, Standing.withoutTheFile(why));
     }
   }
 

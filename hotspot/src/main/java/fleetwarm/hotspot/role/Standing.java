@@ -14,13 +14,21 @@ public final class Standing {
   /** Hears each new state of the note, in order. */
   public interface Listener {
     void changed(State state, String detail);
+
+    /** The advice has a path, which may be private, so it must not be published. */
+    default void gaveUpAtAFile(String why, String advice) {
+      changed(State.UNABLE, why + ": " + advice);
+    }
   }
+
+  /** Why a seeder gives up at a file that is in no root, and is not declared. */
+  public static final String HAS_STRAY = "it has loaded a class from outside its build";
 
   private final Listener listener;
   private State state = State.WAITING;
+  private String unableInCensus = Census.CANNOT_SEED + "its standard error tells";
   private boolean hasCode;
   private boolean isComplete;
-  private boolean lacksRoom;
 
   public Standing(Listener listener) {
     this.listener = listener;
@@ -44,9 +52,25 @@ public final class Standing {
   /** It stops, as its container's memory is nearly full. A run that has ended keeps its note. */
   public synchronized void runOutOfRoom() {
     if (isOpen()) {
-      lacksRoom = true;
+      unableInCensus = Census.NO_ROOM_TO_SEED;
       giveUp(SeedingRoom.TOO_LITTLE);
     }
+  }
+
+  /** The same for a cause that lies in a file, which only the advice may name. */
+  public synchronized boolean giveUpAtAFile(String why, String advice) {
+    boolean isNews = !hasGivenUp();
+    if (isNews) {
+      state = State.UNABLE;
+      unableInCensus = Census.CANNOT_SEED + withoutTheFile(why);
+      listener.gaveUpAtAFile(why, advice);
+    }
+    return isNews;
+  }
+
+  /** What the cache is told of such a cause. */
+  public static String withoutTheFile(String why) {
+    return why + "; its standard error names the file";
   }
 
   public synchronized boolean hasGivenUp() {
@@ -88,10 +112,8 @@ public final class Standing {
 
   /** What the nodes count it as. */
   public synchronized String inCensus() {
-    if (lacksRoom) {
-      return Census.NO_ROOM_TO_SEED;
-    } else if (state == State.UNABLE) {
-      return "cannot seed, as its standard error tells";
+    if (state == State.UNABLE) {
+      return unableInCensus;
     }
     return state == State.FAILED ? "has failed to seed" : Census.SEEDING;
   }

@@ -4,7 +4,6 @@ import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
-import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /** Tells from the interpreter's counts what has happened in this JVM. */
@@ -13,15 +12,6 @@ final class Calls {
 
   Calls(Loaders loaders) {
     this.loaders = loaders;
-  }
-
-  /** It is true before the tool's first class is loaded. */
-  boolean wasAToolAttached() {
-    Class<?> agents = loaders.of(Object.class).asked("sun/instrument/InstrumentationImpl");
-    return agents != null
-        && VmClass.isLinked(agents)
-        && wasCalled(
-            agents, "loadClassAndCallAgentmain", "(Ljava/lang/String;Ljava/lang/String;)V");
   }
 
   /** A method that this JDK lacks counts as called. */

@@ -1,38 +1,30 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.fingerprint.Location;
-import fleetwarm.hotspot.fingerprint.Proviso;
 import fleetwarm.hotspot.fingerprint.Strays;
+import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.vm.ClassSum;
 import fleetwarm.hotspot.vm.Definitions;
 import fleetwarm.hotspot.vm.Definitions.Definition;
 import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.LoadedClasses;
-import fleetwarm.hotspot.vm.Loaders;
-import java.io.File;
 import java.util.HashSet;
-import java.util.Queue;
 import java.util.Set;
 
 /**
  * Looks at the file of each class that the service loads. At the first that is no part of the
- * build, it makes the seeder fail. It names further ones on standard error, and makes a {@link
- * Proviso} of each.
+ * build, it makes the seeder fail. It names further ones on standard error.
  */
 final class ClassWatch {
   private static final int MOST_TOLD = 10;
-  private static final int MOST_PROVISOS = 256;
   private static final String OUR_AGENT = "fleetwarm.hotspot.agent.";
 
   private final Seeder.Setup setup;
   private final Strays strays;
   private final Set<String> told = new HashSet<>();
-  private final Set<File> provided = new HashSet<>();
-  private final Queue<Proviso> provisos;
   private boolean sawUnnamed;
 
-  ClassWatch(Seeder.Setup setup, Queue<Proviso> provisos) {
-    this.provisos = provisos;
+  ClassWatch(Seeder.Setup setup) {
     this.setup = setup;
     strays = new Strays(setup.build().coverage());
     lookAtLoaded();
@@ -91,7 +83,7 @@ final class ClassWatch {
         || isJdks(url)
         || Location.isMadeUp(url)
         || name.startsWith(OUR_AGENT)
-        || provided.size() == MOST_PROVISOS) {
+        || told.size() == MOST_TOLD) {
       return;
     }
     Location location = Location.of(url);
@@ -99,20 +91,10 @@ final class ClassWatch {
     if (advice != null || location.isArchive()) {
       judged.add(url);
     }
-    // A tool's files are no part of the release, and it may load any.
     if (advice != null
-        && provided.add(location.file())
-        && !new Calls(new Loaders()).wasAToolAttached()) {
-      Proviso proviso = strays.provisoFor(location);
-      if (proviso != null) {
-        provisos.add(proviso);
-      }
-    }
-    if (advice != null && told.size() < MOST_TOLD && told.add(advice)) {
-      String why = "it has loaded a class from outside its build: ".concat(advice);
-      if (!setup.standing().giveUp(why)) {
-        setup.log().println("fleetwarm: not seeding: ".concat(why));
-      }
+        && told.add(advice)
+        && !setup.standing().giveUpAtAFile(Standing.HAS_STRAY, advice)) {
+      setup.log().println("fleetwarm: not seeding: " + Standing.HAS_STRAY + ": " + advice);
     }
   }
 }

@@ -15,9 +15,7 @@ import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmLoader;
-import fleetwarm.protocol.Provisos;
 import fleetwarm.protocol.Run.State;
-import fleetwarm.sharing.Compiled;
 import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Grade;
 import fleetwarm.sharing.Observer;
@@ -80,7 +78,6 @@ public final class Seeder implements Role, Observer<World> {
   private int leftToOthers;
   private boolean askedToDrain;
   private boolean hasLastMap;
-  private boolean isOfAnotherRelease;
   private long compiledAtNs = System.nanoTime();
   private long nextReportNs = System.nanoTime();
 
@@ -115,16 +112,6 @@ public final class Seeder implements Role, Observer<World> {
             || setup.estate.isBusy());
   }
 
-  /** Its entries would reach that other release, and none of its own. */
-  @Override
-  public void provided(byte[] proviso) {
-    String objection = setup.build.objectionTo(proviso);
-    if (objection != null) {
-      isOfAnotherRelease = true;
-      standing.giveUp(objection);
-    }
-  }
-
   @Override
   public boolean keepsC2Waiting() {
     return reader.isProfiling;
@@ -145,7 +132,6 @@ public final class Seeder implements Role, Observer<World> {
     for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
     }
-    publishProvisos(nowNs);
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
       sharing.shrink();
@@ -164,14 +150,6 @@ public final class Seeder implements Role, Observer<World> {
       }
     }
     return Math.min(nextReportNs - nowNs, survey.work(nowNs));
-  }
-
-  /** A build without entries needs none, but an exit cannot wait to learn whether it has any. */
-  private void publishProvisos(long nowNs) {
-    boolean isInDoubt = reader.isFinishing() && (sharing.awaitsPack() || sharing.crowd() == 0);
-    while ((isInDoubt || sharing.routineCount() > 0) && !reader.provisos.isEmpty()) {
-      publishFirst(Provisos.ROUTINE, new ProvisoEntry(reader.provisos.remove()), nowNs);
-    }
   }
 
   /** A chosen seeder mostly gets no evidence, and would keep its place for good. */
@@ -224,9 +202,6 @@ public final class Seeder implements Role, Observer<World> {
 
   /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
   private void publish(Reader.Finished finished, long nowNs) {
-    if (isOfAnotherRelease) {
-      return;
-    }
     String routine = finished.entry().routine().toString();
     int number = sharing.number(routine);
     if (published.get(number)
@@ -252,15 +227,11 @@ public final class Seeder implements Role, Observer<World> {
   private void publish(@Nullable HeatMap map, long nowNs) {
     if (map != null) {
       reader.testator.hear(map);
-      publishFirst(HeatMap.ROUTINE, map, nowNs);
+      int number = sharing.number(HeatMap.ROUTINE);
+      int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+      sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
+      unsaved.set(number);
     }
-  }
-
-  private void publishFirst(String routine, Compiled<World> content, long nowNs) {
-    int number = sharing.number(routine);
-    int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
-    sharing.publish(number, content, grade, Integer.MAX_VALUE, nowNs);
-    unsaved.set(number);
   }
 
   private boolean isAllSaved() {

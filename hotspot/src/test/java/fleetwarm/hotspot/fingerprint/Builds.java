@@ -30,10 +30,13 @@ abstract class Builds {
     Properties properties = new Properties();
     List<String> arguments = new ArrayList<>();
     Declared named = new Declared(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    String name = "";
     for (String option : options) {
       String[] halves = option.replace("DIR", folder.toString()).split("=", 2);
       if (option.startsWith("-D")) {
         properties.setProperty(halves[0].substring(2), halves[1]);
+      } else if (option.startsWith("--name")) {
+        name = halves[1];
       } else if (option.startsWith("--code")) {
         named.code().add(new File(halves[1]));
       } else if (option.startsWith("--plugin-path")) {
@@ -45,7 +48,7 @@ abstract class Builds {
       }
     }
     Launch launch = new Launch(properties, variable -> "", arguments, named, startedAtMs);
-    return new Fingerprint(launch, new File("absent.jar"), Map.of("collector", "G1"), seeds);
+    return new Fingerprint(launch, name, new File("absent.jar"), Map.of("collector", "G1"), seeds);
   }
 
   /** The kernel's clock for files is up to a tick behind. */

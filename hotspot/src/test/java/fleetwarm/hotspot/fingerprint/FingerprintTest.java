@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Traits;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,18 @@ class FingerprintTest extends Builds {
         .isEqualTo(build);
     assertThat(of(jar("a.jar", "A.class", "onf", "lib/b.jar", "two"))).isNotEqualTo(build);
     assertThat(of(jar("a.jar", "A.class", "one", "lib/b.jar", "twp"))).isNotEqualTo(build);
+  }
+
+  @Test
+  void name_makesAnotherBuildAndRelease_ofTheSameCode() throws IOException {
+    String path = "-Djava.class.path=" + jar("a.jar", "A.class", "one");
+    String alike = "--name=" + "x".repeat(127);
+    List<Fingerprint> builds =
+        List.of(launched(path), launched(path, alike + 1), launched(path, alike + 2));
+
+    assertThat(builds).map(Fingerprint::get).doesNotHaveDuplicates();
+    assertThat(builds).map(build -> Traits.of(build.traits()).release()).doesNotHaveDuplicates();
+    assertThat(launched(path, alike + 1).get()).isEqualTo(builds.get(1).get());
   }
 
   @Test

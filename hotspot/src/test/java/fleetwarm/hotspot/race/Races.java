@@ -52,7 +52,7 @@ public final class Races {
             List.of(),
             new Declared(List.of(), List.of(), List.of()),
             Long.MAX_VALUE);
-    return new Fingerprint(launch, new File("absent.jar"), Map.of(), /* seeds= */ true);
+    return new Fingerprint(launch, "", new File("absent.jar"), Map.of(), /* seeds= */ true);
   }
 
   private static Draft seed(Instrumentation instrumentation) throws Exception {

@@ -28,8 +28,7 @@ final class Storm {
 
   /** Returns how many installs it has waited for. Others race with an upset. */
   int run() throws Exception {
-    Receiver receiver =
-        new Receiver(new Sharing.Wiring(cache, () -> {}), Races.build(), System.err);
+    Receiver receiver = new Receiver(new Sharing.Wiring(cache, () -> {}));
     repeat("receiver", 100_000, () -> receiver.work(System.nanoTime() + FAR_NS));
     repeat("caller", 10_000, () -> current.checkRoughly());
     repeat("collector", 20_000_000, System::gc);

@@ -90,7 +90,7 @@ public final class KnownFiles implements ClassFiles {
               List.of(),
               new Declared(named, plugins, List.of()),
               Long.MAX_VALUE);
-      coverage = new Fingerprint(launch, new File("absent.jar"), Map.of(), true).coverage();
+      coverage = new Fingerprint(launch, "", new File("absent.jar"), Map.of(), true).coverage();
     }
     return coverage;
   }

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  */
 public record Jvm(
     Scratch scratch, Jdk jdk, List<String> pin, List<String> options, String launcher) {
+  /** Of every job. It is a bare version, so all are releases of one service. */
+  static final List<String> NAME = List.of("--name", "1");
+
   /** The JVM's own messages must stay out of the answers. */
   private static final List<String> TO_STANDARD_ERROR =
       List.of("-Xlog:disable", "-Xlog:all=error:stderr", "-XX:+DisplayVMOutputToStderr");
@@ -58,7 +61,8 @@ public record Jvm(
     List<String> program = new ArrayList<>(List.of(launcher, "java"));
     program.addAll(cache.arguments());
     program.addAll(fleetwarmOptions);
-    program.addAll((knowsPlugins() ? work.job() : work.job().withoutPlugins()).roots());
+    program.addAll(NAME);
+    program.addAll((knows(Job.PLUGIN_PATH) ? work.job() : work.job().withoutPlugins()).roots());
     program.addAll(List.of("--stats", statistics.toString(), "--"));
     return start(program, work, statistics);
   }
@@ -111,10 +115,11 @@ public record Jvm(
     return command;
   }
 
-  private boolean knowsPlugins() throws IOException {
+  /** An earlier release may lack an option. */
+  boolean knows(String option) throws IOException {
     Path options = Path.of(launcher).resolveSibling("conf/commands");
     return launcher.equals(Launcher.script())
-        || (Files.exists(options) && Files.readString(options).contains(Job.PLUGIN_PATH));
+        || (Files.exists(options) && Files.readString(options).contains(option));
   }
 
   private String ownFolder(Job job) throws IOException {

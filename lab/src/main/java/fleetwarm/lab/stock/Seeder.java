@@ -43,17 +43,18 @@ public final class Seeder {
   private final Cache cache;
   private final Instance seeder;
 
-  /** A bare version, so that a next release without a name is of the same service. */
-  private final List<String> name = List.of("--name", UUID.randomUUID().toString().substring(0, 8));
+  /** Tells this seeder from the others of its name. */
+  private final List<String> run;
 
   /** Starts it. */
   public Seeder(Jvm jvm, Checked work, Cache cache, List<String> options) throws IOException {
     scratch = jvm.scratch();
     launcher = jvm.launcher();
     this.cache = cache;
+    run = jvm.knows("--run") ? List.of("--run", UUID.randomUUID().toString()) : List.of();
     List<String> seeding = new ArrayList<>(options);
     seeding.add("--seed");
-    seeding.addAll(name);
+    seeding.addAll(run);
     seeder = jvm.cached(work, cache, seeding);
   }
 
@@ -122,11 +123,10 @@ public final class Seeder {
     List<String> command = new ArrayList<>(List.of(launcher));
     command.addAll(List.of(words));
     command.addAll(cache.arguments());
-    command.addAll(name);
+    command.addAll(Jvm.NAME);
+    command.addAll(run);
     Path said = scratch.newFile(".log");
     ProcessBuilder builder = Launcher.process(command);
-    // The name is new. Earlier releases would refuse the option.
-    builder.environment().put("FLEETWARM_AWAIT_LATEST", "true");
     Process tool = scratch.start(builder.redirectErrorStream(true).redirectOutput(said.toFile()));
     return tool.waitFor() == 0 ? "" : words[0] + " failed: " + Files.readString(said);
   }

@@ -46,13 +46,13 @@ class InheritanceIT {
               Files.readString(stage.box.path("loaded-" + heir.running().process().pid() + ".log")))
           .contains("Till$Lamp")
           .doesNotContain("Heirloom", "ConcurrentSkipListSet");
-      assertGetsCodeAndIsRight(second, TOTAL);
+      assertGetsCodeAndIsRight(second.withOptions("--name", "till-2"), TOTAL);
 
       stage.forge("Misleader", List.of(stage.cache, heir.fingerprint(), "Driver", "1", "till-2"));
       Guest third = stage.compile("third", till, BULK, "class Third {}");
       inherit(third, "till-3");
       // False receivers may be classes that no instance loads. This method has only branches.
-      assertGetsCodeAndIsRight(third, "Till.discount");
+      assertGetsCodeAndIsRight(third.withOptions("--name", "till-3"), "Till.discount");
     }
   }
 

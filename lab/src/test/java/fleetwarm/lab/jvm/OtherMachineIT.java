@@ -130,9 +130,8 @@ class OtherMachineIT {
     bytes[new String(bytes, ISO_8859_1).indexOf("OPEN_NUMBER")]++;
     Files.write(box.path("changed/shop/Shop$Open.class"), bytes);
     box.jar("changed", "changed.jar", 0);
-    Guest repacked =
-        shop.stage.guest("-XX:+UseG1GC", "-Xmx8g", "-cp", "repacked.jar", "shop.Driver");
-    Guest changed = shop.stage.guest("-XX:+UseG1GC", "-Xmx8g", "-cp", "changed.jar", "shop.Driver");
+    Guest repacked = shop.from("repacked.jar").withFlags("-XX:+UseG1GC", "-Xmx8g");
+    Guest changed = shop.from("changed.jar").withFlags("-XX:+UseG1GC", "-Xmx8g");
     Jvm instance = changed.instance();
 
     repacked.assertWarmAndRight(ORDER);

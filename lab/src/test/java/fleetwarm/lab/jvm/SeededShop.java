@@ -40,7 +40,7 @@ final class SeededShop implements BeforeAllCallback {
     stage.box.jar("shop", JAR, 0);
     fingerprint =
         with()
-            .withOptions("--name", NAME, "--public", "shop.Shop$Open")
+            .withOptions("--public", "shop.Shop$Open")
             .withVariable("CLOSED_NUMBER", "" + CLOSED_NUMBER)
             .withVariable("CLOSED_TEXT", CLOSED_TEXT)
             .withVariable("OPEN_NUMBER", "" + OPEN_NUMBER)
@@ -52,15 +52,20 @@ final class SeededShop implements BeforeAllCallback {
     return "package shop;\n" + Stage.source(name);
   }
 
-  /** That is another build. */
+  /** That is another build, with no name. */
   Guest asModule() {
     return stage.guest("-p", JAR, "-m", "shop/shop.Driver");
+  }
+
+  /** The seeder's release, with its code in this jar. */
+  Guest from(String jar) {
+    return stage.guest("-cp", jar, "shop.Driver").withOptions("--name", NAME);
   }
 
   /** With the seeder's collector and heap, unless the flags name others. */
   Guest with(String... flags) {
     boolean collects = Stream.of(flags).anyMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"));
-    Guest guest = stage.guest("-cp", JAR, "shop.Driver").withFlags(flags).withFlags("-Xmx8g");
+    Guest guest = from(JAR).withFlags(flags).withFlags("-Xmx8g");
     return collects ? guest : guest.withFlags("-XX:+UseG1GC");
   }
 }

@@ -131,7 +131,7 @@ final class Lineages {
             .filter(other.names()::contains)
             .anyMatch(
                 name ->
-                    !BuildName.stemOf(name).equals(name)
+                    BuildName.hasVersion(name)
                         || (!isCodeKnown && name.chars().anyMatch(Character::isDigit)));
   }
 }

@@ -2,6 +2,7 @@ package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Epochs;
@@ -112,6 +113,7 @@ final class RevokeCommand implements Callable<Integer> {
       out.flush();
       check(count);
       checkRetiredTwins(admin, survey, builds.get(0));
+      checkTwinsWithManyNames(survey, builds);
     }
     return 0;
   }
@@ -196,6 +198,30 @@ final class RevokeCommand implements Callable<Integer> {
       throw new IOException(
           "the revocation is saved, but only %d of the %d expected instances have confirmed it; restart those that hang or are of an earlier release"
               .formatted(count.confirmed(), expected));
+    }
+  }
+
+  /**
+   * Clients whose fingerprint holds no name, as those of cd585b2e, can give one build many. The
+   * nodes list only the latest.
+   */
+  private void checkTwinsWithManyNames(Survey survey, List<Build> revoked) throws IOException {
+    Build named = revoked.get(0);
+    String doubtful =
+        survey.builds().stream()
+            .filter(build -> build.notes().names().size() >= BuildNotes.mostOf(Note.Kind.NAME))
+            .filter(build -> !revoked.contains(build) && !build.notes().revoked())
+            .filter(build -> build.notes().code().equals(named.notes().code()))
+            .filter(
+                build ->
+                    Scope.ownerOf(build.fingerprint()).equals(Scope.ownerOf(named.fingerprint())))
+            .map(build -> build.fingerprint().toString())
+            .collect(Collectors.joining(", "));
+    if (!doubtful.isEmpty() && named.notes().names().contains(wanted)) {
+      throw new IOException(
+          "the revocation is saved, but the build "
+              + doubtful
+              + " has had more names than the nodes list, and may have had this one; revoke that too, or give the fingerprints that you mean");
     }
   }
 

@@ -258,7 +258,6 @@ final class Channel {
       return false;
     }
     press.collect();
-    dropPackWithoutAProviso(now);
     if (!isWarming && !isAwaited() && shop.nowMs() - DESERTED_MS > awaitedAtMs) {
       press.makeWay();
     }
@@ -289,15 +288,6 @@ final class Channel {
     reports.age(shop.nowMs());
     dormantUntilMs = editions.all().isEmpty() ? restUntilMs : Long.MIN_VALUE;
     return hasMore;
-  }
-
-  private void dropPackWithoutAProviso(Holding now) {
-    Edition pack = editions.current();
-    if (pack != null && pack.state().covered() < now.lastSequence() && pack.lacksAProviso()) {
-      pack.close();
-      press.close();
-      editions.prune();
-    }
   }
 
   private boolean serve(Turn turn, Held waiting) {

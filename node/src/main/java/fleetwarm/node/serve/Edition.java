@@ -4,7 +4,6 @@ import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Cursor;
-import fleetwarm.protocol.Provisos;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
@@ -58,7 +57,6 @@ final class Edition {
   final BuildId build;
 
   private final Workshop shop;
-  private final int provisos;
   private final Scribe scribe;
   private final SegmentFiles files;
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
@@ -89,19 +87,9 @@ final class Edition {
     this.shop = shop;
     this.build = build;
     this.from = from;
-    provisos = hasPack ? countProvisos() : 0;
     scribe = new Scribe(shop, build);
     files = new SegmentFiles(shop, build, this::dropDamaged);
     state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
-  }
-
-  /** Whether a proviso has come since it was begun, which it could only give after the code. */
-  boolean lacksAProviso() {
-    return countProvisos() > provisos;
-  }
-
-  private int countProvisos() {
-    return shop.shelf().listings(build, Provisos.ROUTINE).size();
   }
 
   /** The plan must have been made after the view was taken. */

@@ -228,8 +228,7 @@ final class NoteReader {
                 .toList();
         long firstAtS = listings.stream().mapToLong(Listing::hotness).min().orElse(0);
         told.forEach(each -> notes.addAll(derivedFrom(each, firstAtS)));
-        if (told.stream()
-            .anyMatch(each -> RetiredReleases.have(shelf, id.fingerprint(), codeOf(each)))) {
+        if (told.stream().anyMatch(each -> RetiredReleases.have(shelf, id.fingerprint(), each))) {
           notes.add(WAS_RETIRED);
         }
         traits = told.isEmpty() ? Traits.NONE : told.get(0);
@@ -254,11 +253,7 @@ final class NoteReader {
   private static List<Note> derivedFrom(Traits traits, long firstAtS) {
     return List.of(
         new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS),
-        new Note(Note.Kind.CODE, codeOf(traits), 0));
-  }
-
-  private static String codeOf(Traits traits) {
-    return Objects.toString(traits.get(Traits.CODE), "");
+        new Note(Note.Kind.CODE, traits.release(), 0));
   }
 
   /** Each text once. A note is left out if it is too large, or its build is being retired. */

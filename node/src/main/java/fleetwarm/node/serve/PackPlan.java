@@ -4,16 +4,14 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Provisos;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.stream.Stream;
 
 /**
- * What a pack holds: the provisos, every routine's best variant, hottest routine first, then every
- * routine's second best, and so on. Nodes that hold the same entries and reports plan alike.
+ * What a pack holds: every routine's best variant, hottest routine first, then every routine's
+ * second best, and so on. Nodes that hold the same entries and reports plan alike.
  *
  * @param hasEveryRoutine if not, there were more than a plan has places, and the pack must go on
  *     with all that the build has
@@ -29,16 +27,11 @@ record PackPlan(List<Hash> names, boolean hasEveryRoutine, boolean hasEveryEntry
 
   static PackPlan of(Shelf shelf, BuildId build, Ranking ranking, int maxPlaces) {
     Queue<Place> lastFirst = new PriorityQueue<>(ORDER.reversed());
-    List<Hash> provisos =
-        shelf.listings(build, Provisos.ROUTINE).stream().map(Listing::name).toList();
     long[] routines = {0};
     long[] entries = {0};
     shelf.forEachRoutine(
         build,
         routine -> {
-          if (routine.stream().map(Listing::name).anyMatch(provisos::contains)) {
-            return;
-          }
           routines[0]++;
           entries[0] += routine.size();
           long hotness = hotness(routine, ranking);
@@ -51,8 +44,7 @@ record PackPlan(List<Hash> names, boolean hasEveryRoutine, boolean hasEveryEntry
           }
         });
     return new PackPlan(
-        Stream.concat(provisos.stream(), lastFirst.stream().sorted(ORDER).map(Place::name))
-            .toList(),
+        lastFirst.stream().sorted(ORDER).map(Place::name).toList(),
         routines[0] <= maxPlaces,
         lastFirst.size() == entries[0]);
   }

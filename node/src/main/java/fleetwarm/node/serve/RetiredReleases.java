@@ -7,6 +7,8 @@ import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Scope;
+import fleetwarm.protocol.Traits;
+import java.util.Objects;
 
 /**
  * The code of the builds that this node has dropped. A release can come back with another
@@ -29,7 +31,13 @@ final class RetiredReleases {
     return have(shelf, fingerprint, fingerprint.toString());
   }
 
-  static boolean have(Shelf shelf, Hash fingerprint, String code) {
+  /** A build of cd585b2e or earlier left only its code, whatever its names were. */
+  static boolean have(Shelf shelf, Hash fingerprint, Traits traits) {
+    return have(shelf, fingerprint, traits.release())
+        || have(shelf, fingerprint, Objects.toString(traits.get(Traits.CODE), ""));
+  }
+
+  private static boolean have(Shelf shelf, Hash fingerprint, String code) {
     return !code.isEmpty() && shelf.note(nameOf(fingerprint, code)) != null;
   }
 

@@ -33,6 +33,13 @@ class LineagesTest {
     "team-7-pay, team-7-pay",
     "1.4.0-pay, 1.4.0-pay",
     "main, main",
+    "team:pay, team:pay",
+    "hub.example:5000/team/pay:1.4.0, hub.example:5000/team/pay",
+    "hub.example:5000/team/pay, hub.example:5000/team/pay",
+    "team/pay:latest, team/pay",
+    "team/all:pay-1.4.0, team/all:pay",
+    "pay@sha256:0123456789ab, pay",
+    "pay:1.4-alpine@sha256:0123456789ab, pay",
     "v1, ''",
     "1.4.0, ''",
     "ad5bf258, ''"

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * thread has one of its own, so what it closes releases none of the service's. It runs no Java
  * code, since the JVM would use its descriptors there.
  */
-final class Porter {
+public final class LockSafeReader {
   private static final int OPEN = 2;
   private static final int CLOSE = 3;
   private static final int FSTAT = 5;
@@ -49,48 +50,61 @@ final class Porter {
   private static final long UNOPENED = -2;
 
   /** As global as the locks are. */
-  private static @Nullable Porter only;
+  private static @Nullable LockSafeReader only;
 
-  private final long desk = Raw.allocate(STAT + Inode.STAT_BYTES);
+  private final long mailbox = Raw.allocate(STAT + Inode.STAT_BYTES);
   private final long post = Native.function("sem_post");
   private final long wait = Native.function("sem_wait");
   private final boolean works;
 
-  private Porter() {
+  private LockSafeReader() {
     long prepare = Native.function("sem_init");
-    Native.call(prepare, desk + ASKED, 0, 0);
-    Native.call(prepare, desk + ANSWERED, 0, 0);
+    Native.call(prepare, mailbox + ASKED, 0, 0);
+    Native.call(prepare, mailbox + ANSWERED, 0, 0);
     long create = Native.function("pthread_create");
     works =
-        (int) Native.call(create, desk + THREAD, 0, life(countSlots()), 0, 0, 0) == 0
+        (int) Native.call(create, mailbox + THREAD, 0, life(countSlots()), 0, 0, 0) == 0
             && answer() == 0;
   }
 
-  /** Null if the kernel refuses the thread or its table, as in a container before Linux 5.9. */
-  static synchronized @Nullable Porter get() {
+  /** Why no file of the service's may be read here, or null. It starts the thread. */
+  public static @Nullable UnsupportedJvm obstacle() {
+    return get().works
+        ? null
+        : new UnsupportedJvm(
+            "machine",
+            "the kernel refuses a thread with a table of descriptors of its own, so reading the"
+                + " service's code could release its file locks",
+            "Use Linux 5.9 or later, and allow close_range or unshare and one more thread");
+  }
+
+  static synchronized LockSafeReader get() {
     if (only == null) {
-      only = new Porter();
+      only = new LockSafeReader();
     }
-    return only.works ? only : null;
+    return only;
   }
 
   /** Reads up to so many bytes, if the path still leads to that file. Returns how many. */
   synchronized long read(File file, Inode inode, long from, long into, long count)
       throws IOException {
+    if (!works) {
+      throw new IOException("no thread can read " + file + " and keep its locks");
+    }
     long path = Inode.allocate(file);
-    Raw.UNSAFE.putLong(desk + PATH, path);
-    Raw.UNSAFE.putLong(desk + FROM, from);
-    Raw.UNSAFE.putLong(desk + INTO, into);
-    Raw.UNSAFE.putLong(desk + COUNT, count);
-    Native.call(post, desk + ASKED, 0, 0);
+    Raw.UNSAFE.putLong(mailbox + PATH, path);
+    Raw.UNSAFE.putLong(mailbox + FROM, from);
+    Raw.UNSAFE.putLong(mailbox + INTO, into);
+    Raw.UNSAFE.putLong(mailbox + COUNT, count);
+    Native.call(post, mailbox + ASKED, 0, 0);
     long result = answer();
     Raw.UNSAFE.freeMemory(path);
     if (result == UNOPENED) {
       throw new FileNotFoundException(
-          "opening " + file + " fails with error " + Raw.word(desk + ERROR));
+          "opening " + file + " fails with error " + Raw.word(mailbox + ERROR));
     } else if (result == FAILED) {
-      throw new IOException("reading " + file + " fails with error " + Raw.word(desk + ERROR));
-    } else if (new Inode(desk + STAT).number != inode.number && !inode.isStill(file)) {
+      throw new IOException("reading " + file + " fails with error " + Raw.word(mailbox + ERROR));
+    } else if (new Inode(mailbox + STAT).number != inode.number && !inode.isStill(file)) {
       throw new FileNotFoundException(file + " was replaced as it was read");
     }
     return result;
@@ -98,16 +112,16 @@ final class Porter {
 
   private long answer() {
     for (boolean isInterrupted = true; isInterrupted; ) {
-      isInterrupted = (int) Native.call(wait, desk + ANSWERED, 0, 0) != 0;
+      isInterrupted = (int) Native.call(wait, mailbox + ANSWERED, 0, 0) != 0;
     }
-    return Raw.word(desk + RESULT);
+    return Raw.word(mailbox + RESULT);
   }
 
   /** Its first answer tells whether it has its table. */
   private long life(long slots) {
     Procedure p = new Procedure();
     long kernel = Native.function("syscall");
-    Word shared = Word.of(desk);
+    Word shared = Word.of(mailbox);
     Word signals = p.buffer(SIGNAL_SET_BYTES);
     Label refused = p.label();
     Label done = p.label();
@@ -116,15 +130,15 @@ final class Porter {
     p.call(kernel, Word.of(PRCTL), Word.of(SET_NAME), Word.of(Raw.allocate("fleetwarm-files")));
     Word table = takeOwnTable(p, kernel, slots);
     p.store(shared, RESULT, table);
-    p.call(post, Word.of(desk + ANSWERED));
+    p.call(post, Word.of(mailbox + ANSWERED));
     p.jumpUnlessZero(table, refused);
 
     Label next = p.here();
-    p.jumpUnlessZero(p.low(p.call(wait, Word.of(desk + ASKED)), Integer.BYTES), next);
+    p.jumpUnlessZero(p.low(p.call(wait, Word.of(mailbox + ASKED)), Integer.BYTES), next);
     p.store(shared, RESULT, Word.of(UNOPENED));
     Word file = p.call(kernel, Word.of(OPEN), p.load(shared, PATH), Word.ZERO);
     p.jumpIf(file, Test.EQUAL, Word.of(FAILED), done);
-    p.call(kernel, Word.of(FSTAT), file, Word.of(desk + STAT));
+    p.call(kernel, Word.of(FSTAT), file, Word.of(mailbox + STAT));
     Word into = p.load(shared, INTO);
     Word count =
         p.call(kernel, Word.of(PREAD), file, into, p.load(shared, COUNT), p.load(shared, FROM));
@@ -132,7 +146,7 @@ final class Porter {
     p.call(kernel, Word.of(CLOSE), file);
     p.mark(done);
     p.store(shared, ERROR, p.load(p.call(Native.function("__errno_location")), 0, Integer.BYTES));
-    p.call(post, Word.of(desk + ANSWERED));
+    p.call(post, Word.of(mailbox + ANSWERED));
     p.jump(next);
 
     p.mark(refused);

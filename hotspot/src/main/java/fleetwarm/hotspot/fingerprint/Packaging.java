@@ -1,0 +1,125 @@
+package fleetwarm.hotspot.fingerprint;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the roots that Quarkus, Spring Boot and Tomcat load beside the class path, where each
+ * packages them by default. It reads none of their settings. If those put code elsewhere, a seeder
+ * meets a {@link Strays stray} and names it.
+ */
+final class Packaging {
+  private static final String TOMCAT = "org.apache.catalina.startup.Bootstrap ";
+  private static final String BOOT_LAUNCHERS = "org.springframework.boot.loader.";
+  private static final List<String> IN_QUARKUS = List.of("app", "lib/main", "quarkus");
+  private static final List<String> IN_A_WAR = List.of("WEB-INF/classes", "WEB-INF/lib");
+  private static final List<String> IN_BOOT =
+      List.of(
+          "BOOT-INF/classes",
+          "BOOT-INF/lib",
+          "WEB-INF/classes",
+          "WEB-INF/lib",
+          "WEB-INF/lib-provided");
+
+  /** By their places in the package, which count for the build as their own paths do not. */
+  final Map<String, File> roots = new TreeMap<>();
+
+  /** Where the framework generates classes. */
+  final List<File> notCode = new ArrayList<>();
+
+  private final Launch launch;
+  private final Declared declared;
+
+  /** It leaves out whatever lies in a path that the operator has declared. */
+  Packaging(Launch launch, Declared declared) {
+    this.launch = launch;
+    this.declared = declared;
+    String command = launch.property("sun.java.command").concat(" ");
+    List<File> classPath = launch.classPath();
+    try {
+      if (command.startsWith(TOMCAT)) {
+        findInTomcat();
+      } else if (command.startsWith(BOOT_LAUNCHERS)) {
+        findInUnpackedBoot(classPath);
+      } else if (classPath.size() == 1) {
+        findInQuarkus(launch.inUserFolder(classPath.getFirst()));
+      }
+    } catch (IOException unreadable) {
+      // What the service loads from there is a stray.
+    }
+  }
+
+  /** A fast-jar's launcher lies beside the index of its other jars. */
+  private void findInQuarkus(File launcher) throws IOException {
+    File home = FileNames.isFile(launcher) ? FileNames.canonical(launcher).getParentFile() : null;
+    if (home != null && FileNames.isFile(new File(home, "quarkus/quarkus-application.dat"))) {
+      addAll("Quarkus", home, IN_QUARKUS);
+    }
+  }
+
+  /** A launcher of Spring Boot loads from the folder that holds its own class. */
+  private void findInUnpackedBoot(List<File> classPath) {
+    for (File entry : classPath) {
+      File home = launch.inUserFolder(entry);
+      if (Inode.of(new File(home, BOOT_LAUNCHERS.replace('.', '/'))) != null) {
+        addAll("Spring Boot", home, IN_BOOT);
+        return;
+      }
+    }
+  }
+
+  private void findInTomcat() throws IOException {
+    File home = folderOf("catalina.home", new File("."));
+    File base = folderOf("catalina.base", home);
+    add("Tomcat's home", new File(home, "lib"));
+    if (!base.equals(home)) {
+      add("Tomcat's base", new File(base, "lib"));
+    }
+    File work = new File(base, "work");
+    if (!declared.mentions(work)) {
+      notCode.add(work);
+    }
+    File webapps = new File(base, "webapps");
+    try (Folder folder = new Folder(webapps)) {
+      for (String name = folder.next(); name != null; name = folder.next()) {
+        File application = new File(webapps, name);
+        if (FileNames.isFile(application) && Archive.isArchive(name)) {
+          add("webapps/".concat(name), application);
+        } else if (!isUnpackedByTomcat(application)) {
+          addAll("webapps/".concat(name), application, IN_A_WAR);
+        }
+      }
+    }
+  }
+
+  /** Tomcat marks such a folder once it is complete. Its WAR may lie anywhere. */
+  private boolean isUnpackedByTomcat(File application) {
+    if (Archive.beside(application) != null
+        || Inode.of(new File(application, "META-INF/war-tracker")) != null) {
+      return true;
+    }
+    Inode inner = Inode.of(new File(application, "WEB-INF"));
+    return inner != null && launch.start.isSinceStart(inner.writtenNs);
+  }
+
+  private File folderOf(String property, File otherwise) {
+    String path = launch.property(property);
+    return Declared.absolute(launch.inUserFolder(path.isEmpty() ? otherwise : new File(path)));
+  }
+
+  private void addAll(String owner, File home, List<String> places) {
+    for (String place : places) {
+      add(owner.concat("/").concat(place), new File(home, place));
+    }
+  }
+
+  private void add(String place, File root) {
+    if (Inode.of(root) != null && !declared.mentions(root)) {
+      roots.put(place, root);
+    }
+  }
+}
