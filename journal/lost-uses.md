@@ -26,7 +26,21 @@ Where disks are replaced more often than the policy's time, nothing expires with
 
 Three cases demanded that an orderly departure drop idle builds at once, which contradicts `cluster/use-after-a-hand-over-is-lost`. `copying-counts-as-use` and `retire-drops-build-used-last` now demand the same choice with `--ignore-lost-uses`, and also check the default. Both fail on a build whose nodes count their copying as a use. `removed-member-takes-its-uses-along` now demands a gap for a running member too, and none for restarts.
 
+## Snapshots
+
+A snapshot that is put back in place keeps its inodes, and a node that was cut off has written nothing that a peer saw. So nobody recognized it.
+
+| Design | Result |
+| --- | --- |
+| Store uses on a majority | Not built. A cut-off node has no majority, and its uses are the ones that get lost. |
+| Every start is a gap | Not built. It leaves no hole, but each upgrade and each drained host would pause expiry for the policy's whole time. |
+| A start after an unclean stop is a gap, and so is a run that a peer has read and the disk lacks (chosen) | A snapshot of a running node is an unclean stop. One of a stopped node lacks the run that followed. |
+
+Incarnations alone would miss some of the second kind. The lost run and the new one have the same count of starts, so a peer that calls first may take the new one and forget the other.
+
+A crash now pauses expiry too. `crash-forgets-a-first-use` demanded that an idle build be dropped after one, which no design can grant beside `snapshot-loses-a-last-use`: the nodes see the same in both. It now makes the same demand with `--ignore-lost-uses`. `unready-nodes-miss-a-use` stops its node cleanly.
+
 ## What is left
 
-- A crash that keeps the disk leaves no gap. It can lose a use whose commit had not ended, and date a longer use up to 10 s early.
-- An old disk that nobody recognizes leaves no gap, nor does a replacement while all nodes are of 5a990681.
+- A node is stopped cleanly, runs again without reaching any peer, and is set back to that stop. Nothing tells that from a node that was down. That run has served nobody.
+- A replacement while all nodes are of 5a990681 leaves no gap, nor does a snapshot of a running node of cd585b2e or earlier.

@@ -25,7 +25,8 @@ def main():
             r.routes[a, b].point_at(r.ports[b])
         r.restart(0)
     r.ready(*r.members)
-    said = r.admin("retire", "--dry-run", "--unused-for", f"{int(time.time() - began) + 15}s").stdout
+    unused_for = f"{int(time.time() - began) + 15}s"  # Without the option, a crash keeps every build.
+    said = r.admin("retire", "--dry-run", "--ignore-lost-uses", "--unused-for", unused_for).stdout
     if fingerprint("idle") not in said:
         could_not_run("the control, which nobody asked for, is not listed:", said)
     listed = [build for build in USED if fingerprint(build) in said]

@@ -1,3 +1,4 @@
+import signal
 import time
 
 from rig import Clients, Rig, case, could_not_run, fingerprint
@@ -18,7 +19,7 @@ def main():
     for build in "running", "idle":
         (digest,) = c("publish", build, "r", 1, 100)
         assert digest in c("fetch", build, digest, 30_000, at=[0])
-    r.kill(0)
+    r.kill(0, how=signal.SIGTERM)  # A crash would keep every build.
     assert c("publish", "running", "missed", 1, 100_000)
     r.disk(0, free=4096)  # It cannot catch up.
     r.start(0)

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +33,12 @@ import org.slf4j.Logger;
 /** One running member of a cache cluster. */
 public final class Node implements AutoCloseable {
   private static final long PATIENCE_MS = 15_000;
+  private static final long CLEAN_STOP_MS = 3_000;
 
   private final Threads threads = new Threads();
   private final Logger log;
   private volatile @Nullable RocksDisk disk;
+  private @Nullable ReplicaThread replicaThread;
   private @Nullable Spool spool;
   private @Nullable Channel listener;
   private @Nullable Regrowth regrowth;
@@ -82,7 +85,7 @@ public final class Node implements AutoCloseable {
             Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
     Replica replica = new Replica(settings.members(), store, host, settings.acceptLoss(), quotas);
     standing = replica.standing();
-    ReplicaThread replicaThread = new ReplicaThread(threads.replica, replica, store);
+    replicaThread = new ReplicaThread(threads.replica, replica, store);
     spool =
         new Spool(
             settings.data(),
@@ -177,6 +180,15 @@ public final class Node implements AutoCloseable {
     return open != null && open.isStalled() ? standing.stalled() : standing;
   }
 
+  /** Without the note, the next start only pauses expiry, so a slow disk is not waited for long. */
+  private void noteCleanStop() throws InterruptedException {
+    if (replicaThread != null && !threads.failure.isDone()) {
+      CountDownLatch noted = new CountDownLatch(1);
+      replicaThread.withReplica(replica -> replica.noteCleanStop(noted::countDown));
+      var unused = noted.await(CLEAN_STOP_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
   /** All that the node acknowledged is durable already, so there is nothing to flush. */
   @Override
   public void close() throws IOException {
@@ -184,6 +196,7 @@ public final class Node implements AutoCloseable {
       if (listener != null && listener.isOpen()) {
         listener.close().await(1, TimeUnit.SECONDS);
       }
+      noteCleanStop();
       if (threads.stop() && disk != null) {
         disk.close();
         disk = null;

@@ -11,7 +11,7 @@ final class LostUses {
   @Option(
       names = "--ignore-lost-uses",
       description =
-          "After a node was replaced or removed: go by the uses that the others know of. Otherwise any build may have been used until then.")
+          "After a node crashed, or was replaced or removed: go by the uses that the others know of. Otherwise any build may have been used until then.")
   boolean areIgnored;
 
   /** {@code choice} takes the time up to which any build may have been used. */
@@ -31,7 +31,7 @@ final class LostUses {
     String ago = Units.time(Math.max(0, System.currentTimeMillis() - gapMs));
     warn(
         withoutGap - chosen.size(),
-        "may have been used at a node that was replaced or removed " + ago + " ago",
+        "may have been used at a node that crashed or was replaced or removed " + ago + " ago",
         err);
     warn(
         ifIgnored.size() - withoutGap,

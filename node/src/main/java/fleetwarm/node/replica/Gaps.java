@@ -8,14 +8,19 @@ import fleetwarm.protocol.Roster.Seat;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the last <em>gap</em>: the time up to which a use of any build may be lost. Nobody can tell
  * whether a member that is away is down, or cut off with some instances. So there is a gap whenever
  * a member is removed or its disk is replaced. Each member that sees this notes it on its own disk.
+ * A disk that was not stopped cleanly leaves a gap too, as a snapshot of it would look the same.
  */
 final class Gaps {
   private static final String NOTE = "gap";
+
+  /** It is empty after a clean stop. */
+  private static final String RUNNING_NOTE = "running";
 
   private final Self self;
   private final Store store;
@@ -24,6 +29,9 @@ final class Gaps {
 
   /** By seat, the incarnation whose new disk it has noted last. */
   private final Map<Integer, Long> noted = new HashMap<>();
+
+  /** As they were at this start, until a peer has shown that they lack one. */
+  private @Nullable Runs runs;
 
   private long gapEpochMs;
 
@@ -41,6 +49,17 @@ final class Gaps {
       gapEpochMs = in.unsigned();
       removalMark = in.unsigned();
     }
+    runs = self.identity().runs();
+    byte[] running = store.shelf().note(RUNNING_NOTE);
+    if (running != null && running.length > 0 && self.identity().isFormed()) {
+      note("this node was not stopped cleanly, or its disk is a snapshot");
+    }
+    store.writeNote(RUNNING_NOTE, new byte[] {1});
+  }
+
+  /** Has the next start on this disk leave no gap. */
+  void noteCleanStop() {
+    store.writeNote(RUNNING_NOTE, new byte[0]);
   }
 
   /** It is now for as long as this node recovers; 0 if there never was one. */
@@ -76,6 +95,10 @@ final class Gaps {
   void hear(Seat seat, Greeting caller) {
     if (hasAnotherDisk(seat, caller.standing(), caller.incarnations().own())) {
       noteDisk(seat, caller.incarnations().own());
+    }
+    if (runs != null && runs.lackOneOf(caller.sightings())) {
+      runs = null;
+      note("this disk is from before a start that " + seat.name() + " has seen");
     }
   }
 

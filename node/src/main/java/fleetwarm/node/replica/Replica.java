@@ -110,6 +110,16 @@ public final class Replica {
     return gaps == null ? 0 : gaps.lastEpochMs();
   }
 
+  /**
+   * Notes that the node is stopping as it was told to, and runs {@code then} once that is durable.
+   */
+  public void noteCleanStop(Runnable then) {
+    if (gaps != null) {
+      gaps.noteCleanStop();
+    }
+    store.whenDurable(then);
+  }
+
   public void tick() {
     pulse.tick(self.standing().serves());
     lostRemovals.tick();

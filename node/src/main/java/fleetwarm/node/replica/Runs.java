@@ -61,6 +61,23 @@ record Runs(List<Position> past, int unverified, long current) {
     return false;
   }
 
+  /**
+   * Whether a peer has read a run that this disk does not know, and that came after the last run
+   * that was confirmed. The disk has then gone back to before that start.
+   */
+  boolean lackOneOf(List<Position> sightings) {
+    boolean isLacking = false;
+    for (Position sighting : sightings) {
+      int index = indexOf(sighting.run());
+      if (index >= 0 && index <= past.size() - unverified) {
+        isLacking = false;
+      } else if (index < 0 && sighting.run() != current) {
+        isLacking = !past.isEmpty();
+      }
+    }
+    return isLacking;
+  }
+
   private int indexOf(long run) {
     for (int i = 0; i < past.size(); i++) {
       if (past.get(i).run() == run) {

@@ -24,6 +24,21 @@ class RunsTest {
   }
 
   @Test
+  void lackOneOf_unknownRunAfterTheLastConfirmed_isTrueAtEachStartUntilTheNextConfirmation() {
+    List<Position> seen = List.of(new Position(2, 20), new Position(99, 0), new Position(3, 20));
+
+    assertThat(runs.lackOneOf(seen)).isTrue();
+    assertThat(runs.next(20, 4).lackOneOf(seen)).isTrue();
+    assertThat(runs.verified().next(20, 4).lackOneOf(seen)).isFalse();
+  }
+
+  @Test
+  void lackOneOf_onlyKnownOrEarlierRuns_isFalse() {
+    assertThat(runs.lackOneOf(List.of(new Position(1, 10), new Position(3, 20)))).isFalse();
+    assertThat(runs.lackOneOf(List.of(new Position(99, 70), new Position(2, 20)))).isFalse();
+  }
+
+  @Test
   void areBehind_lossWasMadeGoodSince_isFalse() {
     assertThat(runs.areBehind(List.of(new Position(1, 11), new Position(99, 0)))).isFalse();
     assertThat(runs.areBehind(List.of(new Position(99, 70), new Position(2, 20)))).isFalse();
