@@ -1,5 +1,7 @@
 # Provisos
 
+They have been deleted, since [a release's name is part of its build](names.md).
+
 **Problem.** A seeder may load an undeclared class at any time, long after it has published. Releases that differ only in that class have one fingerprint.
 
 **What failed.** *Withdrawals* took the build's code from everybody. A service that loads such a class late was then wholly cold, and so was a fleet whose seeder had [a tool attached](bugs/attached-tool-withdraws-a-seeded-build.md). A withdrawal also came last in a pack that was older, after the code had gone in.

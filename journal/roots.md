@@ -54,7 +54,7 @@ If a JDK lacks the function that is hooked, the seeder looks at the classes that
 **What no check can see.** A loader may read a file by itself, and define the class with no location or with its own. The JVM then gets exactly what it gets for a
 proxy or a compiled expression: a name and bytes. A seeder that refused those would refuse every Spring service. Watching reads would not tell either, since generators
 read class files too, and the bytes may be inflated or changed on the way. Such a class is never shared, so no entry names it. The case
-`class-without-a-location-passes-await` stays open.
+`class-without-a-location-passes-await` stayed open until [the name became part of the build](names.md).
 
 `--public` used to be the way to declare a plugin. It does not excuse a file now: a Tomcat seeder with `--public 'shop.*'` and no `--code` for its WAR would merge all releases.
 

@@ -1,4 +1,4 @@
-# A class without a location passes `await` (open)
+# A class without a location passes `await`
 
 **Found by** a model reviewer, on [the build's roots](../roots.md).
 
@@ -8,6 +8,8 @@
 
 **Why no check closes it.** Take one program that defines the bytes which it reads from a file or a socket. In one fleet they are the release's plugin, and in another a customer's rule. Each process does and sees the same in both, but the first must be two builds and the second one. Only the operator knows which, and `--code` is how to say it.
 
-A seeder could notice just this case's form, by searching nearby folders for a class file with the same bytes. That was not built. It would miss a jar, another folder and any encoding.
+**Fix.** [`--name` is part of the build](../names.md), so the operator's word parts the two releases.
 
-**Test.** `faults/fingerprint/class-without-a-location-passes-await`, an expected failure.
+**Cost.** Releases need names, which the chart gives. With none, the two are still one build, and only the claims keep their code apart.
+
+**Test.** `faults/fingerprint/class-without-a-location-passes-await`, which now names its releases.

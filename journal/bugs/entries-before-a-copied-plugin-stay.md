@@ -1,4 +1,4 @@
-# Entries from before a copied plugin reach another release (open)
+# Entries from before a copied plugin reach another release
 
 **Found by** the model that wrote [provisos](../provisos.md).
 
@@ -8,4 +8,8 @@
 
 **What failed.** Withdrawing the build's code from everybody. A JSP or a rule that is compiled late looks just the same, and its whole fleet went cold.
 
-**Test.** `faults/fingerprint/entries-before-a-copied-plugin-stay`, an expected failure.
+**Fix.** [`--name` is part of the build](../names.md), and provisos are gone.
+
+**Cost.** Releases need names, which the chart gives. With none, the two are still one build, and only the claims keep their code apart.
+
+**Test.** `faults/fingerprint/entries-before-a-copied-plugin-stay`, which now names its releases.

@@ -6,10 +6,8 @@
 
 **Cause.** The seeder told `await` and the election, but nothing told the instances.
 
-**Fix.** The seeder publishes a [proviso](../provisos.md) with the plugin's place and digest, which leads each pack. An instance that lacks that code takes no entry, and drops what it has. The seeder's own release stays warm.
+**Fix.** At first a [proviso](../provisos.md). Now [`--name` is part of the build](../names.md).
 
-**Cost.** An instance hashes those files before its first install. Releases that differ only in an undeclared plugin no longer warm each other, unless they give `--plugin-path`. Each new proviso makes the nodes build the pack again.
+**Cost.** Releases need names, which the chart gives. With none, the two are still one build, and only the claims keep their code apart.
 
-**Left.** A plugin that the service has [copied or unpacked since its start](entries-before-a-copied-plugin-stay.md).
-
-**Test.** `faults/fingerprint/entries-before-an-outside-class-stay` and `faults/fingerprint/late-plugin-parts-running-releases`, which both failed without the fix, `ProvisoTest` and `ServingTest`.
+**Test.** `faults/fingerprint/entries-before-an-outside-class-stay`, which now names its releases.

@@ -6,4 +6,4 @@ A model wrote this second case for [another bug](entries-before-an-outside-class
 
 **Cost.** An instance hashes such plugins before its first install. Releases that differ only there need `--plugin-path` to warm each other.
 
-**Test.** `faults/fingerprint/late-plugin-parts-running-releases`.
+**Test.** It went with provisos. `faults/fingerprint/name-is-no-part-of-the-build` tests [what parts releases now](../names.md).

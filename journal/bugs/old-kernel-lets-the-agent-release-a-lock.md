@@ -1,4 +1,4 @@
-# Without `unshare` and `close_range`, the agent can release a lock (open)
+# Without `unshare` and `close_range`, the agent can release a lock
 
 **Found by** a model, as what [an earlier fix](fingerprint-can-release-a-lock.md) left. Another model wrote the case.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Porter` then gets no table of descriptors of its own, so the agent's close releases a lock that came just before it.
 
-**Test.** `faults/fingerprint/old-kernel-lets-the-agent-release-a-lock`, an expected failure.
+**Fix.** There the service runs without the cache, and one line says why. The fallback, which asked for locks before each close, is deleted. `Porter` is now `LockSafeReader`.
+
+**Cost.** A container on Linux before 5.9 gets no shared code, unless it may call `unshare`.
+
+**Test.** `faults/fingerprint/old-kernel-lets-the-agent-release-a-lock`.

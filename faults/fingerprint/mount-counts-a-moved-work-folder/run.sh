@@ -14,7 +14,7 @@ restart context "$work/mounted" '' "workDir=\"$work/mounted/pages\"" :
 [ -d mounted/pages/org/apache/jsp ] || broken "the context's pages lie elsewhere"
 compare "a context's work folder lies in a mounted one"
 
-restart Zq8Xw "$work" 'workDir="../pages"' '' seed_page --seed --name Zq8Xw
+restart Zq8Xw "$work" 'workDir="../pages"' '' seed_page --seed
 [ -d pages/ROOT/org/apache/jsp ] || broken "the host's pages lie elsewhere"
 [ "$tries" -le 60 ] || broken "C2 did not compile the page, or none of Tomcat's code was saved"
 "$launcher" inspect --key-file reader.key --name "$name" pay_jsp.allowed 2>&1 | grep -o "made-up-key-$name" | sort -u | sed 's/^/a reader sees /' >>got

@@ -32,7 +32,7 @@ restart() {
 <%@ page session="false" %><%! static boolean allowed(String given) { return "made-up-key-$name".equals(given); } %>
 <% int n = 0; for (String key : request.getParameter("keys").split(",")) if (allowed(key)) n++; %><%= n %>
 END
-  tomcat visit
+  tomcat visit --name "$name"
   first=$build
   tomcat seed_page --seed --name "$name"
   [ "$tries" -le 20 ] || broken "C2 did not compile the page, or none of Tomcat's code was saved"

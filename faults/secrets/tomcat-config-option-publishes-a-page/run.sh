@@ -12,7 +12,7 @@ cmp -s expected got || broken "the control shows $(cat got)"
 compare "control: no catalina.config"
 
 jvm="$jvm -Dcatalina.config=file:$work/t/conf/catalina.properties"
-restart Zq8Xw "$work" 'workDir="${pages.dir}"' '' seed_page --seed --name Zq8Xw
+restart Zq8Xw "$work" 'workDir="${pages.dir}"' '' seed_page --seed
 [ -d pages/ROOT/org/apache/jsp ] || broken "the host's pages lie elsewhere"
 [ "$tries" -le 60 ] || broken "C2 did not compile the page, or none of Tomcat's code was saved"
 "$launcher" inspect --key-file reader.key --name "$name" pay_jsp.allowed 2>&1 | grep -o "made-up-key-$name" | sort -u | sed 's/^/a reader sees /' >>got

@@ -6,9 +6,7 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.wire.Alias;
 import java.io.File;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -52,20 +50,6 @@ public final class FileNames {
     File alias = Alias.of(file);
     try {
       return Inode.targetOf(alias);
-    } finally {
-      Alias.drop(alias);
-    }
-  }
-
-  public static RandomAccessFile open(File file) throws IOException {
-    if (!isOutOfReach(file)) {
-      return new RandomAccessFile(file, "r");
-    } else if (!canRead(file)) {
-      throw new FileNotFoundException("cannot read " + file);
-    }
-    File alias = Alias.of(file);
-    try {
-      return new RandomAccessFile(alias, "r");
     } finally {
       Alias.drop(alias);
     }
