@@ -53,19 +53,25 @@ abstract class PinCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = Survey.ofMajority(admin);
-      Build build = survey.find(wanted);
-      if (build.bytes() == 0) {
-        throw new IllegalArgumentException(Survey.title(build) + " is retired, and holds nothing");
+      for (Build build : survey.find(wanted)) {
+        change(build, survey, admin);
       }
-      if (pinned) {
-        admin.pin(build);
-      } else {
-        Survey.checkMeansAll(wanted, build, "unpin");
-        admin.unpin(build, survey.cluster());
-      }
-      String done = pinned ? "pinned " : "unpinned ";
-      Objects.requireNonNull(spec).commandLine().getOut().println(done + Survey.title(build));
     }
     return 0;
+  }
+
+  private void change(Build build, Survey survey, CacheAdmin admin)
+      throws IOException, InterruptedException {
+    if (build.bytes() == 0) {
+      throw new IllegalArgumentException(Survey.title(build) + " is retired, and holds nothing");
+    }
+    if (pinned) {
+      admin.pin(build);
+    } else {
+      Survey.checkMeansAll(wanted, build, "unpin");
+      admin.unpin(build, survey.cluster());
+    }
+    String done = pinned ? "pinned " : "unpinned ";
+    Objects.requireNonNull(spec).commandLine().getOut().println(done + Survey.title(build));
   }
 }

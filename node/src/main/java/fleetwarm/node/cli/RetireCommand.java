@@ -85,7 +85,7 @@ final class RetireCommand implements Callable<Integer> {
       List<Build> builds =
           wanted == null
               ? choose(survey, cutoffMs, command)
-              : List.of(checked(survey.find(wanted)));
+              : survey.find(wanted).stream().map(this::checked).toList();
       Culling culling = new Culling(admin, dryRun, out);
       for (Build build : builds) {
         // A use since the choice is later than those for which other builds are kept.

@@ -134,7 +134,7 @@ final class RevokeCommand implements Callable<Integer> {
     }
   }
 
-  /** One release is a build for each collector and kind of heap that it runs with. */
+  /** One release is a build for each kind of processor, collector and heap that it runs with. */
   private List<Build> buildsIn(Survey survey) throws IOException {
     List<Build> named = survey.named(wanted);
     NodeStatus.checkOneService(named, wanted);
@@ -144,7 +144,7 @@ final class RevokeCommand implements Callable<Integer> {
             .filter(main -> !main.isEmpty())
             .distinct()
             .count();
-    return named.size() > 1 && programs <= 1 ? named : List.of(survey.find(wanted));
+    return named.size() > 1 && programs <= 1 ? named : survey.find(wanted);
   }
 
   /** With no number to wait for, it gives the instances the time that they are promised. */

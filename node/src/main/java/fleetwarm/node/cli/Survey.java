@@ -188,8 +188,11 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
     return builds().stream().filter(build -> build.notes().names().contains(name)).toList();
   }
 
-  /** The one build that has this name or whose fingerprint starts so. */
-  Build find(String wanted) {
+  /**
+   * The builds that have this name or whose fingerprints start so. There is one, unless all are one
+   * release on several kinds of processor or JVM.
+   */
+  List<Build> find(String wanted) {
     String digits = wanted.toLowerCase(Locale.ROOT);
     boolean isHex = digits.matches("\\p{XDigit}{8,64}");
     List<Build> matches =
@@ -199,7 +202,7 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
                     build.notes().names().contains(wanted)
                         || (isHex && build.fingerprint().toString().startsWith(digits)))
             .toList();
-    if (matches.size() > 1) {
+    if (matches.size() > 1 && !areOneRelease(matches, wanted)) {
       List<String> all = matches.stream().map(Survey::title).toList();
       throw new IllegalArgumentException(
           "'"
@@ -207,12 +210,23 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
               + "' fits several builds; give one's fingerprint: "
               + String.join("; ", all));
     } else if (!matches.isEmpty()) {
-      return matches.get(0);
+      return matches;
     }
     throw new IllegalArgumentException(
         "no build is named '"
             + wanted
             + "', or has it as its first 8 or more digits; see 'fleetwarm status'");
+  }
+
+  private static boolean areOneRelease(List<Build> builds, String name) {
+    Build first = builds.get(0);
+    return !first.notes().code().isEmpty()
+        && builds.stream()
+            .allMatch(
+                build ->
+                    build.notes().names().contains(name)
+                        && build.notes().code().equals(first.notes().code())
+                        && build.service().equals(first.service()));
   }
 
   /** Each node's state or problem. */
