@@ -1,7 +1,11 @@
-# Service sees narrower vectors (open)
+# A service saw narrower vectors
 
-**Found by** a model.
+**Found by** a model tester.
 
-**Shows as.** With --auto-seed, the JVM tells a service that its vectors are narrower than under plain java, so on Zen 4 Lucene gives other scores.
+**Showed as.** With `--auto-seed` on Zen 4, Lucene gave other scores than under plain `java`, because it reads `MaxVectorSize`.
 
-**Test.** `faults/launcher/service-sees-narrower-vectors`, an expected failure.
+**Cause.** The launcher gave `-XX:UseAVX=2` to each JVM that might seed.
+
+**Fix.** It no longer does. Each kind of processor has its own build and seeders: see [the design](../kinds-of-processor.md), which also has the cost.
+
+**Test.** `faults/launcher/service-sees-narrower-vectors`, which fails at cd585b2e. A host that cannot pass for Zen 4 checks who has set the flag.
