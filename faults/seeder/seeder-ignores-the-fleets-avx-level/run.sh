@@ -1,5 +1,5 @@
 #!/bin/sh
-# A seeder overrides the -XX:UseAVX of JAVA_TOOL_OPTIONS, and with -m uses AVX-512, so its instances get none of its code.
+# A seeder overrides the -XX:UseAVX of JAVA_TOOL_OPTIONS, or with -m uses other instructions than its instances, so its instances get none of its code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 mkdir -p src/shop
@@ -22,7 +22,7 @@ compile classes src/module-info.java src/shop/Main.java
 
 # shellcheck disable=SC2317
 has_verdict() {
-  grep -q 'entry point' installs.log || "$launcher" explain --pid "$pid" 2>&1 | grep -q 'the processor has'
+  grep -q 'entry point' installs.log || "$launcher" explain --pid "$pid" 2>&1 | grep -q 'no entries for this build'
 }
 
 # try TITLE INSTANCE_OPTION ARGUMENT...: each try is a build of its own, by its MaxInlineLevel.
@@ -39,9 +39,9 @@ try() {
 }
 
 try 'control: -XX:UseAVX=1 on the command line' -Dx -XX:UseAVX=1 -cp classes shop.Main
-try 'control: -cp, and an instance without AVX-512' -XX:UseAVX=2 -cp classes shop.Main
+try 'control: -cp' -Dx -cp classes shop.Main
 [ "$wrong" = 0 ] || broken "the control failed: $(cat report)"
-try '-m, and an instance without AVX-512 (it takes AVX-512 here to differ)' -XX:UseAVX=2 -p classes -m shop/shop.Main
+try '-m' -Dx -p classes -m shop/shop.Main
 export JAVA_TOOL_OPTIONS=-XX:UseAVX=1
 try '-XX:UseAVX=1 in JAVA_TOOL_OPTIONS of both' -Dx -cp classes shop.Main
 finish

@@ -13,7 +13,7 @@
 const char *agent_in(const char *home) { return format("%s/lib/hotspot/start.so", home); }
 
 static bool locale_is_utf8(void) {
-  return equal(ask(ITEMS("/usr/bin/locale", "charmap"), ERRORS_IN_OUTPUT).output, "UTF-8\n");
+  return equal(ask(ITEMS("/usr/bin/locale", "charmap")).output, "UTF-8\n");
 }
 
 const char *locale_for(const char *paths) {
@@ -64,8 +64,7 @@ Obstacle obstacle_in_installation(const char *home) {
 static bool takes_options_in(const char *java, const char *path) {
   Answer told =
       ask(ITEMS(java, "-XX:+UnlockDiagnosticVMOptions", "-XX:+UnlockExperimentalVMOptions",
-                format("@%s", path), "-Xinternalversion"),
-          ERRORS_IN_OUTPUT);
+                format("@%s", path), "-Xinternalversion"));
   // Of "-XX:..." only "-X" may be left, for which java prints its help and succeeds.
   return told.succeeded && !MATCHES(read_file(path, NULL), "-X", "*[ \n]-X");
 }

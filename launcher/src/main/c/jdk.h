@@ -15,14 +15,7 @@ bool is_shim(const char *java);
 
 Jdk jdk_of(const char *java);
 
-// The one behind a shim, which might not pass standard input on.
-const char *own_java(const Jdk *jdk);
-
 const char *heap_library_in(const char *home, const Jdk *jdk);
 
 // It adds the options that are built into the runtime to "jvm".
 Obstacle obstacle_to_agent(const char *home, const Jdk *jdk, JvmOptions *jvm);
-
-// Whether a seeder may be held to AVX2. That would halve the lanes of the Vector API, and so change
-// its results.
-bool may_limit_avx(const Jdk *jdk, const JvmOptions *jvm);

@@ -5,7 +5,6 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -14,7 +13,6 @@
 #include "environment.h"
 #include "files.h"
 #include "messages.h"
-#include "words.h"
 
 const char *try_to_become(const char *program, const char *const *command) {
   execvp(program, (char *const *)command);
@@ -46,27 +44,7 @@ _Noreturn static void become_own(const char *const *command, const char *const *
   become(command[0], command);
 }
 
-void become_with_input(const char *const *command, const char *bytes, size_t length) {
-  signal(SIGXFSZ, SIG_IGN);
-  int file = memfd_create("input", 0);
-  if (pwrite(file, bytes, length, 0) != (ssize_t)length || dup2(file, STDIN_FILENO) < 0) {
-    fail(format("cannot write the input for %s: %s", command[0], strerror(errno)));
-  }
-  drop_java_options();
-  become(command[0], command);
-}
-
-void become_java(const char *const *command) {
-  List shown = {0};
-  ADD(&shown, command[0]);
-  if (*command[1] == '@') ADD(&shown, command[1]);  // One such file cannot name another.
-  const char *text = as_argument_file(command + shown.count);
-  ADD(&shown, "@/proc/self/fd/0");
-  become_with_input(shown.items, text, strlen(text));
-}
-
-static Answer answer_of(const char *const *command, const char *const *variables, Errors errors,
-                        bool hides_words) {
+Answer ask_with(const char *const *command, const char *const *variables) {
   int ends[2];
   if (pipe(ends) != 0) return (Answer){false, ""};
   // A process that ignores this signal gets no status.
@@ -75,8 +53,7 @@ static Answer answer_of(const char *const *command, const char *const *variables
   if (child == 0) {
     close(ends[0]);
     dup2(ends[1], STDOUT_FILENO);
-    if (errors == ERRORS_IN_OUTPUT) dup2(ends[1], STDERR_FILENO);
-    if (hides_words) become_java(command);
+    dup2(ends[1], STDERR_FILENO);
     become_own(command, variables);
   }
   close(ends[1]);
@@ -86,17 +63,7 @@ static Answer answer_of(const char *const *command, const char *const *variables
   return (Answer){succeeded, output};
 }
 
-Answer ask(const char *const *command, Errors errors) {
-  return answer_of(command, NULL, errors, false);
-}
-
-Answer ask_with(const char *const *command, const char *const *variables) {
-  return answer_of(command, variables, ERRORS_IN_OUTPUT, false);
-}
-
-Answer ask_java(const char *const *command, Errors errors) {
-  return answer_of(command, NULL, errors, true);
-}
+Answer ask(const char *const *command) { return ask_with(command, NULL); }
 
 _Noreturn static void become_mute(const char *const *command, const char *const *variables) {
   silence(STDOUT_FILENO);

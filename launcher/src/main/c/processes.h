@@ -15,21 +15,13 @@ typedef struct {
   const char *output;
 } Answer;
 
-typedef enum { ERRORS_IN_OUTPUT, ERRORS_SHOWN } Errors;
-
 // These give the command no input, and none of the service's variables for the JVM. Every user can
 // read a command line, so no option of the service's may be among its words.
-Answer ask(const char *const *command, Errors errors);
+// Its errors are in the output.
+Answer ask(const char *const *command);
 
-// Its environment gains these texts of the form NAME=VALUE, and its errors are in the output.
+// Its environment gains these texts of the form NAME=VALUE.
 Answer ask_with(const char *const *command, const char *const *variables);
-
-// For a command of java's whose words may be private. It gets them as an @file with no name.
-Answer ask_java(const char *const *command, Errors errors);
-_Noreturn void become_java(const char *const *command);
-
-// For a JVM of our own.
-_Noreturn void become_with_input(const char *const *command, const char *bytes, size_t length);
 
 // The command's environment gains these texts of the form NAME=VALUE, which may be private.
 void start_detached(const char *const *command, const char *const *variables);

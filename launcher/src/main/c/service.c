@@ -28,8 +28,6 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (own->must_be_right) ADD(command, "-Dfleetwarm.strict=");
   if (is_keyless) ADD(command, "-Dfleetwarm.counted=");
   if (own->script) ADD(command, format("-Dfleetwarm.script=%s", *own->script));
-  if (own->may_seed && may_limit_avx(jdk, jvm))
-    ADD(command, format("@%s/conf/seeder.options", home));
   if (may_widen_profiles(jvm, own)) ADD(command, format("@%s/conf/profile.options", home));
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.

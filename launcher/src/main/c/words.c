@@ -58,17 +58,3 @@ List split_words(const char *text, Syntax syntax) {
   if (in_word && (*word || syntax == VARIABLE)) ADD(&words, word);
   return words;
 }
-
-const char *as_argument_file(const char *const *words) {
-  List lines = {0};
-  for (; *words; words++) {
-    char *escaped = resized(NULL, 2 * strlen(*words) + 1), *end = escaped;
-    for (const char *at = *words; *at; at++) {
-      const char *known = strchr(MEANINGS, *at);
-      if (known) *end++ = '\\';
-      *end++ = known ? LETTERS[known - MEANINGS] : *at;
-    }
-    ADD(&lines, format("\"%.*s\"\n", (int)(end - escaped), escaped));
-  }
-  return join(lines, "");
-}

@@ -10,6 +10,3 @@ typedef enum {
 } Syntax;
 
 List split_words(const char *text, Syntax syntax);
-
-// The text of an @file that the java command splits into these very words.
-const char *as_argument_file(const char *const *words);
