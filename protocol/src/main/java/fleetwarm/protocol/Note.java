@@ -57,7 +57,9 @@ public record Note(Kind kind, String text, long number) {
     /** The build's {@link Traits#release}. Only a status has it. */
     CODE,
     /** The text is a {@link Milestone}; see {@link BuildNotes#order}. Only a status has it. */
-    ORDER;
+    ORDER,
+    /** The build's {@link Traits#PROCESSOR}. Only a status has it. */
+    PROCESSOR;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {
@@ -84,7 +86,7 @@ public record Note(Kind kind, String text, long number) {
 
     /** Whether a node derives it for its status, so that it is never stored. */
     public boolean isDerived() {
-      return this == PROGRAM || this == CODE || this == ORDER;
+      return this == PROGRAM || this == CODE || this == ORDER || this == PROCESSOR;
     }
 
     /** Whether an odd number sets it, and a higher even one clears it. */

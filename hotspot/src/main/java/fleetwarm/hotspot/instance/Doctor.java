@@ -107,6 +107,7 @@ final class Doctor {
 
   private void examineJvm() {
     System.out.println("JDK: " + build.traits().get("JDK"));
+    System.out.println("Processor: " + build.traits().get(Traits.PROCESSOR));
     for (String fault : Conformance.faults()) {
       note("this JDK may share less code, or none: " + fault);
     }

@@ -67,7 +67,7 @@ final class SavingsCommand implements Callable<Integer> {
     }
     List<NodeStatus.Build> builds =
         wanted != null
-            ? List.of(survey.find(wanted))
+            ? survey.find(wanted)
             : survey.builds().stream()
                 .filter(build -> measured.containsKey(build.fingerprint()))
                 .toList();

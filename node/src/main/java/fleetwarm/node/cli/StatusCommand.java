@@ -10,6 +10,7 @@ import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Note;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -104,9 +106,11 @@ final class StatusCommand implements Callable<Integer> {
       out.println("No build has entries.");
       return;
     }
-    int longest = builds.stream().mapToInt(build -> build.service().length()).max().orElse(0);
-    String service = longest == 0 ? "%.0s" : "%-" + Math.max(longest, "SERVICE".length()) + "s  ";
-    String row = "%-64s  %5s  %9s  %10s  %10s  %6s  %6s  " + service + "%s%n";
+    String row =
+        "%-64s  %5s  %9s  %10s  %10s  %6s  %6s  "
+            + column("PROCESSOR", builds, StatusCommand::processorOf)
+            + column("SERVICE", builds, Build::service)
+            + "%s%n";
     out.printf(
         row,
         "BUILD",
@@ -116,6 +120,7 @@ final class StatusCommand implements Callable<Integer> {
         "LAST USED",
         "SEEDED",
         "PINNED",
+        "PROCESSOR",
         "SERVICE",
         "NAMES");
     for (Build build : builds) {
@@ -130,9 +135,20 @@ final class StatusCommand implements Callable<Integer> {
           used,
           notes.names().isEmpty() ? "-" : notes.seededPercent() + "%",
           notes.pinned() ? "yes" : "-",
+          processorOf(build).isEmpty() ? "-" : processorOf(build),
           build.service().isEmpty() ? "-" : build.service(),
           describe(notes));
     }
+  }
+
+  /** The format of a column that is left out if it would be empty. */
+  private static String column(String title, List<Build> builds, Function<Build, String> text) {
+    int longest = builds.stream().map(text).mapToInt(String::length).max().orElse(0);
+    return longest == 0 ? "%.0s" : "%-" + Math.max(longest, title.length()) + "s  ";
+  }
+
+  private static String processorOf(Build build) {
+    return build.notes().textOf(Note.Kind.PROCESSOR);
   }
 
   private static String describe(BuildNotes notes) {
@@ -224,6 +240,7 @@ final class StatusCommand implements Callable<Integer> {
       JsonObject json = new JsonObject();
       json.addProperty("fingerprint", build.fingerprint().toString());
       json.addProperty("service", build.service());
+      json.addProperty("processor", processorOf(build));
       json.addProperty("epoch", build.epoch());
       json.addProperty("entries", build.entries());
       json.addProperty("bytes", build.bytes());

@@ -251,9 +251,15 @@ final class NoteReader {
   }
 
   private static List<Note> derivedFrom(Traits traits, long firstAtS) {
-    return List.of(
-        new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS),
-        new Note(Note.Kind.CODE, traits.release(), 0));
+    List<Note> notes = new ArrayList<>();
+    notes.add(
+        new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS));
+    notes.add(new Note(Note.Kind.CODE, traits.release(), 0));
+    String processor = traits.get(Traits.PROCESSOR);
+    if (processor != null) {
+      notes.add(new Note(Note.Kind.PROCESSOR, processor, 0));
+    }
+    return notes;
   }
 
   /** Each text once. A note is left out if it is too large, or its build is being retired. */
