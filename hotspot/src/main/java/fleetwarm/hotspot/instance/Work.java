@@ -68,7 +68,6 @@ final class Work implements Monitor.Source {
         !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
         division,
         new Estate(options.configFor(build)),
-        options.configFor(build),
         instance.java(),
         instance.log,
         standing);

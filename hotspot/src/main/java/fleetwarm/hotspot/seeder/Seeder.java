@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.claims.Ledger;
-import fleetwarm.client.CacheClient;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
@@ -25,7 +24,6 @@ import java.io.PrintStream;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +44,6 @@ public final class Seeder implements Role, Observer<World> {
       boolean awaitsOperator,
       Division division,
       Estate estate,
-      Callable<CacheClient.Config> config,
       List<String> java,
       PrintStream log,
       Standing standing) {}

@@ -70,7 +70,6 @@ public final class Races {
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
                 new Estate(noNodes),
-                noNodes,
                 List.of(),
                 System.err,
                 new Standing(

@@ -156,6 +156,23 @@ class JvmOptionsIT {
     assertThat(result.err()).contains("agent.jar no longer does anything");
   }
 
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @ValueSource(strings = {"java --aot aot", "prepare --aot=aot", "prepare --fetch"})
+  void optionsOfTheRemovedAotCache_nameTheJdksOwn(String command) throws Exception {
+    Result result = stage.shell("\"$FLEETWARM\" " + command + " -- -jar app.jar");
+
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(result.err()).contains("is gone", "-XX:AOTCache=FILE");
+  }
+
+  @Test
+  @Execution(CONCURRENT)
+  void version_needsNoJdk() throws Exception {
+    assertThat(stage.shell("JAVA_HOME=/nowhere \"$FLEETWARM\" --version").out())
+        .matches("fleetwarm [0-9]+\\.[0-9]+\\S*\n");
+  }
+
   private static void expectAgent(String command) throws Exception {
     Path stats = Files.createTempFile(stage.box.path(""), "stats", "");
 
