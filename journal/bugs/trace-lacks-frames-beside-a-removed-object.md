@@ -1,11 +1,23 @@
-# A trace lacks its top frames beside a removed object (open)
+# A trace lacked its top frames beside a removed object
 
-**Found by** a model. It is what [the fix for such traces](full-heap-trace-lacks-its-frames.md) has left.
+**Found by** a model. It is what [the fix for such traces](full-heap-trace-lacks-its-frames.md) had left.
 
-**Shows as.** An `OutOfMemoryError` from `Arrays.copyOf` lacks that frame, if the caller holds an object that C2 has removed. The error, its message and the other frames are right.
+**Showed as.** An `OutOfMemoryError` from `Arrays.copyOf` lacked that frame, if the caller held an object that C2 had removed.
 
-**Cause.** The interpreter could only repeat the call once that object has been made, and the heap may have no room for it.
+**Cause.** The interpreter can only repeat the call once that object has been made, and the heap may have no room for it.
 
-**What failed.** Repeating the call all the same [skipped a `finally`](full-heap-skips-a-finally.md), and code without the intrinsics was five to ten times slower at copies.
+**Fix.** After the failure, `install/RemovedObjects` gets 64 KB in the thread's own buffer, and has the VM make the objects there, as it does for a debugger. Nothing blocks in between, so no other thread can take the room. The interpreter then repeats the call.
 
-**Test.** `faults/claims/trace-lacks-frames-beside-a-removed-object`, which is expected to fail.
+**What failed.**
+
+- Repeating the call without such room [skipped a `finally`](full-heap-skips-a-finally.md).
+- Code without the intrinsics was five to ten times slower at copies.
+- We guessed that the VM would not make a debugger's objects a second time. It does, and could fail there, so a hook leaves that out.
+
+We did not try to refuse such code. A lambda that captures and a concatenation are such allocations too, so ordinary services would have paid.
+
+**Left.** Without those 64 KB the error comes from the shared code, with no top frames. In so full a heap, plain `java` too may fail at any allocation of that method.
+
+**Cost.** No entry is refused, and no code changes. An allocation that fails in a full heap is tried twice.
+
+**Test.** `faults/claims/trace-lacks-frames-beside-a-removed-object`, and `removed-objects-survive-a-failed-copy` for linked, locked and merged objects. We saw both fail without the fix.

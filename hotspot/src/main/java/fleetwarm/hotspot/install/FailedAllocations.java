@@ -24,46 +24,64 @@ final class FailedAllocations {
   private static final long EXCEPTION = VmTables.offset("ThreadShadow::_pending_exception");
   private static final int ROW_SHIFT = Integer.numberOfTrailingZeros(VmTables.sizeOf("PcDesc"));
 
+  private final long rowOfCall = rowOfCall();
+  private final long restoreObjects = RemovedObjects.restorer();
+
   private FailedAllocations() {}
 
   static void watch(Detours detours) {
     if (!Make.CAN_FAIL_UNREPORTED) {
       return;
     }
-    long mayRedo = mayRedo();
+    RemovedObjects.watch(detours);
+    FailedAllocations hooks = new FailedAllocations();
     for (String hook : List.of(Hook.SLOW_OBJECTS, Hook.SLOW_PRIMITIVES, Hook.SLOW_UNZEROED)) {
-      detours.redirect(hook, allocating(Detours.callee(hook), 2, mayRedo));
+      detours.redirect(hook, hooks.allocating(Detours.callee(hook), 2));
     }
-    detours.redirect(
-        Hook.SLOW_INSTANCE, allocating(Detours.callee(Hook.SLOW_INSTANCE), 1, mayRedo));
+    detours.redirect(Hook.SLOW_INSTANCE, hooks.allocating(Detours.callee(Hook.SLOW_INSTANCE), 1));
   }
 
-  private static long allocating(long original, int threadAt, long mayRedo) {
+  private long allocating(long original, int threadAt) {
     Procedure p = new Procedure();
     Label usual = p.label();
+    Label hasRemovedObjects = p.label();
     Label done = p.label();
     Word thread = p.argument(threadAt);
-    p.jumpIfZero(p.call(mayRedo, thread), usual);
+    Word frame = callersFrame(p, thread);
+    Word row = p.call(rowOfCall, p.load(frame, -Long.BYTES));
+    p.jumpIfZero(row, usual);
+    Word flags = p.load(row, VmTables.offset("PcDesc::_flags"), 4);
+    p.jumpIfZero(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")), usual);
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
     Word object = p.call(original, p.argument(0), p.argument(1), p.argument(2));
-    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.jumpIfZero(p.load(thread, EXCEPTION), done);
     p.store(thread, EXCEPTION, Word.ZERO);
+    Word removed = p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4);
+    p.jumpUnlessZero(removed, hasRemovedObjects);
     p.call(Libjvm.symbol(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME), thread);
     p.mark(done);
+    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.give(object);
+
+    p.mark(hasRemovedObjects);
+    p.jumpUnlessZero(p.call(restoreObjects, thread, frame), done);
+    // With no room for them, the allocation fails once more and throws from here.
+    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.mark(usual);
     p.passTo(original);
     return p.finish();
   }
 
-  /** Takes a thread that C2's code has sent into the VM through a stub. */
-  private static long mayRedo() {
+  /**
+   * Takes a return address, and gives its row if it lies in shared code. Once a frame has been
+   * deoptimized, its address leads to no call.
+   */
+  private static long rowOfCall() {
     Procedure p = new Procedure();
     Label no = p.label();
     Label below = p.label();
     Label found = p.label();
-    Word at = returnAddress(p, p.argument(0));
+    Word at = p.argument(0);
     Word code = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), at);
     p.jumpIfZero(code, no);
     p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(Reliances.NAME), no);
@@ -86,21 +104,17 @@ final class FailedAllocations {
     p.set(high, middle);
     p.jump(search);
     p.mark(found);
-    // The frame would first need the objects that C2 has removed, and their failure goes
-    // unreported.
-    p.jumpUnlessZero(p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4), no);
-    Word flags = p.load(row, VmTables.offset("PcDesc::_flags"), 4);
-    p.give(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")));
+    p.give(row);
     p.mark(no);
     p.give(Word.ZERO);
     return p.finish();
   }
 
-  /** That of the stub. Once the frame has been deoptimized, it leads to no call. */
-  private static Word returnAddress(Procedure p, Word thread) {
+  /** The stack pointer of C2's code that has sent a thread into the VM through a stub. */
+  private static Word callersFrame(Procedure p, Word thread) {
     long anchor = VmTables.offset("JavaThread::_anchor");
     Word stack = p.load(thread, anchor + VmTables.offset("JavaFrameAnchor::_last_Java_sp"));
     Word stub = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), p.load(stack, -Long.BYTES));
-    return p.load(p.add(stack, p.shift(p.load(stub, Header.FRAME_WORDS, 4), 3)), -Long.BYTES);
+    return p.add(stack, p.shift(p.load(stub, Header.FRAME_WORDS, 4), 3));
   }
 }

@@ -18,7 +18,9 @@ public class CommonHooks {
   public static final String OFFSET_OF_MEMBER =
       "_ZN27java_lang_invoke_MemberName7vmindexEP7oopDesc"
           + " _ZL24find_member_field_offset"
-          + " <MHN_staticFieldOffset";
+          + " <MHN_staticFieldOffset"
+          + " _ZL24find_member_field_offset"
+          + " <MHN_objectFieldOffset";
   public static final String OFFSET_OF_STATIC =
       Unexported.INSTANCE_KLASS_FIELD + " Unsafe_StaticFieldOffset0";
   public static final String ID_OF_STATIC =
@@ -45,6 +47,13 @@ public class CommonHooks {
       "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
   public static final String REGISTERED_NATIVE =
       "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread" + " jni_RegisterNatives";
+  public static final String REMOVED_OBJECTS =
+      "_ZN14Deoptimization15realloc_objectsEP10JavaThreadP5frameP11RegisterMapP13GrowableArrayIP10ScopeValueES1_"
+          + " _ZL21rematerialize_objects"
+          + " <_ZN14Deoptimization24fetch_unroll_info_helperE";
+  public static final String COUNTER_OF_C1 =
+      "_ZN12LIRGenerator28increment_event_counter_implEP12CodeEmitInfoP8ciMethod7LIR_Opriibb"
+          + " _ZN12LIRGenerator23increment_event_counterE";
   public static final String LINKING =
       "_ZN13InstanceKlass15link_class_implEP10JavaThread"
           + " _ZN13InstanceKlass10link_classE"

@@ -43,6 +43,7 @@ public class CommonSymbols {
   public static final String CI_OBJECT_KLASS = "_ZN8ciObject5klassEv";
   public static final String CI_OBJ_ARRAY_KLASS_VTABLE = "_ZTV15ciObjArrayKlass";
   public static final String CI_TYPE_ARRAY_KLASS_VTABLE = "_ZTV16ciTypeArrayKlass";
+  public static final String CLASS_CLASS_LOADER_OFFSET = "_ZN15java_lang_Class20_class_loader_offsetE";
   public static final String CLASS_LOADER_DATA_HOLDER = "_ZNK15ClassLoaderData6holderEv";
   public static final String CLASS_LOADER_DATA_IS_PLATFORM_CLASS_LOADER_DATA =
       "_ZNK15ClassLoaderData29is_platform_class_loader_dataEv";
@@ -112,6 +113,10 @@ public class CommonSymbols {
   public static final String DIRECTIVE_SET_IS_INTRINSIC_DISABLED =
       "_ZN12DirectiveSet21is_intrinsic_disabledE13vmIntrinsicID";
   public static final String DIRECTIVE_SET_SET_EXCLUDE = "_ZN12DirectiveSet11set_ExcludeEPv";
+  public static final String ESCAPE_BARRIER_DEOPTIMIZE_OBJECTS =
+      "_ZN13EscapeBarrier27deoptimize_objects_internalEP10JavaThreadPl";
+  public static final String ESCAPE_BARRIER_OBJS_ARE_DEOPTIMIZED =
+      "_ZN13EscapeBarrier20objs_are_deoptimizedEP10JavaThreadPl";
   public static final String FIELD_CLAZZ_OFFSET = "_ZN23java_lang_reflect_Field13_clazz_offsetE";
   public static final String FIELD_NAME_OFFSET = "_ZN23java_lang_reflect_Field12_name_offsetE";
   public static final String FREE_HEAP = "_Z8FreeHeapPv";
@@ -219,6 +224,7 @@ public class CommonSymbols {
   public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
   public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";
   public static final String MHN_METHODS = "_ZL11MHN_methods";
+  public static final String MHN_OBJECT_FIELD_OFFSET = "MHN_objectFieldOffset";
   public static final String MHN_STATIC_FIELD_OFFSET = "MHN_staticFieldOffset";
   public static final String MUTEX_LOCK = "_ZN5Mutex4lockEv";
   public static final String MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK =
@@ -332,6 +338,7 @@ public class CommonSymbols {
   public static final String UNSAFE_GET_LONG = "Unsafe_GetLong";
   public static final String UNSAFE_GET_REFERENCE = "Unsafe_GetReference";
   public static final String UNSAFE_METHODS = "_ZL32jdk_internal_misc_Unsafe_methods";
+  public static final String UNSAFE_OBJECT_FIELD_OFFSET0 = "Unsafe_ObjectFieldOffset0";
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
   public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
   public static final String VM_VERSION_CPUID_INFO = "_ZN10VM_Version11_cpuid_infoE";
