@@ -14,6 +14,6 @@ The wait alone still let the case fail now and then. C1 inlines a method into it
 
 **Cost.** A report for each thousandth inlined call in C1's code, a few instructions for each report, and a flag for each method of an install. A deep thread waits for a compile, which has only a short profile. None of this was timed.
 
-**Left.** A thousand levels of C1's frames must fit the stack. While a seeder keeps a method with a full profile from C2, `Descents` does not hear that method's reports.
+**Left.** [Large frames of C1's](dropped-code-overflows-on-c1s-frames.md) were fixed later. While a seeder keeps a method with a full profile from C2, `Descents` does not hear that method's reports.
 
 **Test.** `faults/stack/dropped-code-overflows-a-recursion` and `faults/stack/first-trap-overflows-a-recursion`.

@@ -2,6 +2,8 @@ package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.jdk.Description.Hook;
+import fleetwarm.hotspot.machine.Detours;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
@@ -50,6 +52,9 @@ public final class Descents {
   /** Closer frames count as one. Earlier reports leave many stale addresses in a small stretch. */
   private static final int GAP_BYTES = 2 << 10;
 
+  /** The most that the values of a recursion in C1's code take between two of its reports. */
+  private static final int BYTES_BETWEEN_REPORTS = 128 << 10;
+
   private static final int WITH_PROFILE = 3;
   private static final int WAIT_US = 1000;
 
@@ -75,6 +80,7 @@ public final class Descents {
       }
       Reports.OF_INTERPRETER.add(hearing(Reports.OF_INTERPRETER));
       Reports.OF_C1.add(hearing(Reports.OF_C1));
+      new Detours().redirect(Hook.COUNTER_OF_C1, reportingInTime());
       areWatched = true;
     } catch (UnsupportedJvm builtOtherwise) {
       // A hook that is in place does no harm.
@@ -119,6 +125,34 @@ public final class Descents {
       VmFlags.setUnlessGiven("Tier23InlineeNotifyFreqLog", VmFlags.get("Tier3InvokeNotifyFreqLog"));
     }
     hearsInlinedCalls = true;
+  }
+
+  /**
+   * C1's code reports each thousandth call, and a thousand large frames do not fit a stack. So this
+   * has a method with many values report sooner. The fifth argument is the mask for its counter.
+   */
+  private static long reportingInTime() {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Label found = p.label();
+    p.jumpUnlessZero(p.low(p.argument(6), 1), usual); // The counter of a loop.
+    Word method = p.load(p.argument(2), Unpublished.CI_SUBJECT);
+    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
+    Word locals = p.load(body, VmTables.offset("ConstMethod::_max_locals"), 2);
+    Word operands = p.load(body, VmTables.offset("ConstMethod::_max_stack"), 2);
+    Word bytes = p.shift(p.add(locals, operands), 3);
+    Word mask = p.variable(Word.ZERO);
+    Label twiceAsMany = p.here();
+    p.jumpIf(mask, Test.NOT_BELOW, p.low(p.argument(4), 4), usual);
+    p.set(bytes, p.add(bytes, bytes));
+    p.jumpIf(Word.of(BYTES_BETWEEN_REPORTS), Test.BELOW, bytes, found);
+    p.set(mask, p.add(p.add(mask, mask), 1));
+    p.jump(twiceAsMany);
+    p.mark(found);
+    p.set(p.argument(4), mask);
+    p.mark(usual);
+    p.passTo(Detours.callee(Hook.COUNTER_OF_C1));
+    return p.finish();
   }
 
   private static long hearing(Reports reports) {
