@@ -1,13 +1,13 @@
-# A fault in a mapped file can lack a frame of `Unsafe` (open)
+# A fault in a mapped file could lack a frame of `Unsafe`
 
 **Found by** a model tester, in [the fix for mapped files](mapped-fault-comes-after-later-stores.md).
 
-**Shows as.** The `InternalError` from a truncated file comes in time, but lacks its top frames.
+**Showed as.** The `InternalError` from a truncated file came in time, but lacked its top frames.
 
-**Cause.** There are two. Entries for methods such as `Unsafe.getIntUnaligned` did not claim `NoMappedFile`, though buffers call them. And the instance's own C1 sometimes compiles that method early, probably because the agent's threads call it too.
+**Cause.** There were two. Entries for methods such as `Unsafe.getIntUnaligned` did not claim `NoMappedFile`, though buffers call them. And the agent's threads call them too, so the instance's own C1 sometimes compiled them early.
 
-**Fix.** An entry for a method of `Unsafe` itself now has that claim. The second cause has had no attempt. It still cost one frame in 2 of 10 runs of the case, and in 2 of 28 further starts.
+**Fix.** An entry for a method of `Unsafe` itself has that claim. The first mapping also discards the JVM's own code for `Unsafe` and `ScopedMemoryAccess`. From then on our threads' requests for those methods are dropped. The counters are shared, so the service's thread may be the one that asks, and it must ask twice in a row.
 
-**Cost.** A service that maps a file compiles those small methods for itself too.
+**Cost.** None before a file is mapped. After that, a service has those small methods compiled 128 calls later.
 
-**Test.** `faults/claims/mapped-fault-lacks-the-frames-of-unsafe`, which is expected to fail now and then. `first-mapping-meets-shared-code` requires the claim, and we saw it fail without the fix.
+**Test.** `faults/claims/mapped-fault-lacks-the-frames-of-unsafe`, which failed in about one run of ten. `first-mapping-meets-shared-code` requires the claim, and we saw it fail without that.

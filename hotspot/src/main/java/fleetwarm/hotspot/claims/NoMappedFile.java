@@ -5,6 +5,9 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.code.Image;
+import fleetwarm.hotspot.install.RawAccessors;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.install.Reliances;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -37,9 +40,25 @@ public final class NoMappedFile extends Claim<World> {
     }
     VmProcedure discard = new VmProcedure();
     discard.code.call(Reliances.discarder(), Word.of(MARK));
+    discard.code.call(RawAccessors.discarder(), Word.ZERO);
     // Only now, for the sake of a second thread that maps a file.
     discard.code.store(Word.of(words), HOOK, Word.ZERO);
-    Raw.UNSAFE.putLongVolatile(null, words + HOOK, AnyThread.functionFor(discard.finish()));
+    long hook = AnyThread.functionFor(discard.finish());
+    Raw.UNSAFE.putLongVolatile(null, words + HOOK, hook);
+    if (!holds()) {
+      Native.call(hook, 0, 0, 0);
+    }
+  }
+
+  /** For another hook, which takes it for true in a JVM without {@code heap.so}. */
+  public static void jumpIfItHolds(Procedure p, Label target) {
+    long words = words();
+    p.jumpUnlessZero(words == 0 ? Word.ONE : p.load(Word.of(words), HOLDS), target);
+  }
+
+  private static boolean holds() {
+    long words = words();
+    return words != 0 && Raw.UNSAFE.getLongVolatile(null, words + HOLDS) != 0;
   }
 
   /** Their address, or 0 in a JVM without {@code heap.so}. */
@@ -49,8 +68,7 @@ public final class NoMappedFile extends Claim<World> {
 
   @Override
   public Verdict check(World world, Watch watch) {
-    long words = words();
-    return NameClaim.settled(words != 0 && Raw.UNSAFE.getLongVolatile(null, words + HOLDS) != 0);
+    return NameClaim.settled(holds());
   }
 
   @Override

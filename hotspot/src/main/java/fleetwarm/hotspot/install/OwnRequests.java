@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.claims.NoMappedFile;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
@@ -37,18 +38,20 @@ public final class OwnRequests {
   /** For the threads in this group, and for good. It also puts {@link OwnCode}'s rules in force. */
   public static void filter(ThreadGroup own) {
     long original = Detours.callee(Hook.POLICY_REQUEST);
+    long isOwnThread = isIn(own);
     Procedure p = new Procedure();
     Label ask = p.label();
+    Label unmapped = p.label();
     Word method = p.argument(0);
     Word level = p.argument(2);
     Word thread = p.argument(VmCompilers.AFTER_REASON);
+    NoMappedFile.jumpIfItHolds(p, unmapped);
+    RawAccessors.dropUnearned(p, p.load(method, 0), isOwnThread, thread);
+    p.mark(unmapped);
     OwnCode.keepFromC2(p, method, level);
     Stopgaps.dropProfile(p, method, p.argument(1), level);
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
-    Word asker = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
-    p.jumpIfZero(asker, ask);
-    Word group = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), asker);
-    p.jumpIf(group, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(own))), ask);
+    p.jumpIfZero(p.call(isOwnThread, thread), ask);
     Label drop = p.label();
     p.jumpUnlessZero(p.load(Word.of(SPARES_C2), 0), drop);
     jumpIfAllAreLoaded(p, p.load(method, 0), thread, ask);
@@ -58,6 +61,20 @@ public final class OwnRequests {
     p.passTo(original);
     new Detours().redirect(Hook.POLICY_REQUEST, p.finish());
     OwnCode.compileEarly();
+  }
+
+  /** Assembles a function that tells whether a thread is in the group. */
+  private static long isIn(ThreadGroup own) {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Word asker = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), p.argument(0));
+    p.jumpIfZero(asker, no);
+    Word group = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), asker);
+    p.jumpIf(group, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(own))), no);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
   }
 
   /** A global one, for good. */

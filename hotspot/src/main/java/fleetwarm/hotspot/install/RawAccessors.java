@@ -1,0 +1,65 @@
+package fleetwarm.hotspot.install;
+
+import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSymbol;
+
+/**
+ * Keeps our threads from having the JDK's methods compiled through which buffers reach memory, once
+ * the service has mapped a file. Their code would throw late after a fault in that file, and
+ * without their frames, where plain {@code java} still interprets them.
+ */
+public final class RawAccessors {
+  /** A spare bit among a method's flags: the last request for it was the service's. */
+  private static final int WAS_ASKED_FOR = 1 << 23;
+
+  private RawAccessors() {}
+
+  /** Assembles a function for a thread in the VM, which discards the JVM's own code for them. */
+  public static long discarder() {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Word code = p.argument(0);
+    p.jumpIfZero(p.load(code, Header.LEVEL, 1), no); // It calls a native method.
+    jumpUnlessIsOne(p, p.load(code, Header.METHOD), no);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return Reliances.discarder(p.finish());
+  }
+
+  /**
+   * For a hook on requests to the compilers. All threads share a method's counter, and whoever
+   * makes its 128th call asks. So only the second of two requests in a row of the service's shows
+   * that the service itself has made the method hot.
+   */
+  static void dropUnearned(Procedure p, Word method, long isOwnThread, Word thread) {
+    Label usual = p.label();
+    Label ofTheService = p.label();
+    jumpUnlessIsOne(p, method, usual);
+    p.jumpIfZero(p.call(isOwnThread, thread), ofTheService);
+    p.setBits(method, VmMethod.FLAGS, WAS_ASKED_FOR, false);
+    p.give(Word.ZERO);
+    p.mark(ofTheService);
+    p.jumpUnlessZero(p.and(p.load(method, VmMethod.FLAGS, 4), WAS_ASKED_FOR), usual);
+    p.setBits(method, VmMethod.FLAGS, WAS_ASKED_FOR, true);
+    p.give(Word.ZERO);
+    p.mark(usual);
+  }
+
+  private static void jumpUnlessIsOne(Procedure p, Word method, Label target) {
+    Label isOne = p.label();
+    Word holder = MethodNames.nameOfHolder(p, method);
+    p.jumpIf(holder, Test.EQUAL, symbol("jdk/internal/misc/ScopedMemoryAccess"), isOne);
+    p.jumpIf(holder, Test.UNEQUAL, symbol("jdk/internal/misc/Unsafe"), target);
+    p.mark(isOne);
+  }
+
+  private static Word symbol(String name) {
+    return Word.of(VmSymbol.intern(name));
+  }
+}
