@@ -1,11 +1,17 @@
-# A handle's own fields can be overwritten unseen (open)
+# A handle's own fields could be overwritten unseen
 
-**Found by** a model. It is what [the fix for public objects](final-of-a-public-object-is-trusted.md) has left.
+**Found by** a model. It is what [the fix for public objects](final-of-a-public-object-is-trusted.md) had left.
 
-**Shows as.** A service overwrites a handle's bound argument through `Unsafe`, and shared code keeps the old one.
+**Showed as.** A service overwrote a handle's bound argument through `Unsafe`, and shared code kept the old one.
 
-**Cause.** Shared code folds the fields of handles, of a `Class`, and of the JDK's internals. No hook sees a store into an object.
+**Cause.** Shared code folds the fields of handles, of a `Class`, and of the JDK's internals. Only the questions for a static's place were heard.
 
-**What failed.** [Folding nothing of the JDK's](secret-in-a-jdk-internal-is-published.md). Every lambda and concatenation goes through such handles, so refusing their users would keep most services cold. A hook on stores through `Unsafe` could look the object up, but would miss a raw address.
+**Fix.** Such a field has the same two marks as a static. A question for its `Field`'s offset, or for a setter, discards the code that has folded a field of its class, and no code that folds this field goes in again. `heap.so` notes the early questions. Texts and boxes are left out, as many libraries ask for their fields.
 
-**Test.** `faults/claims/field-of-a-handle-is-trusted`, which is expected to fail.
+**What failed.** [Folding nothing of the JDK's](secret-in-a-jdk-internal-is-published.md). Every lambda and concatenation goes through handles.
+
+**Left.** [Other ways to the field](guessed-field-of-a-handle-is-trusted.md).
+
+**Cost.** An entry has nine more bytes for each class whose fields it has folded.
+
+**Test.** `faults/claims/field-of-a-handle-is-trusted`, and `field-of-a-handle-is-found-otherwise` for reflection and early questions. We saw both fail without the fix.

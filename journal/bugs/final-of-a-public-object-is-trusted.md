@@ -8,7 +8,7 @@
 
 **Fix.** `--public` lets code fold the static, but no field of the object in it, unless that is a handle. We had rejected that once, because a service could also guess where the static lies. Hooks have since come to see such stores.
 
-**Left.** [Handles and the JDK's internals](field-of-a-handle-is-trusted.md).
+**Fixed later.** [Handles and the JDK's internals](field-of-a-handle-is-trusted.md).
 
 **Cost.** Code loads the fields of public records and lambdas. It loads a public text, box or collection of the JDK's from its static, if it looks into it. That was not timed.
 

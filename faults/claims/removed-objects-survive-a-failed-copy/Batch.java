@@ -1,6 +1,8 @@
 import java.util.Arrays;
 
-/** Makes a copy that may not fit, beside objects that C2 removes: linked, locked and merged ones. */
+/**
+ * Makes a copy that may not fit, beside objects that C2 removes: linked, locked and merged ones.
+ */
 public class Batch {
   static class Tally {
     int count;

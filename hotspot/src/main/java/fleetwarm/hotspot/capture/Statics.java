@@ -5,10 +5,10 @@ import fleetwarm.hotspot.secrets.CleanValues;
 import fleetwarm.hotspot.secrets.Making;
 import fleetwarm.hotspot.secrets.Publicity;
 import fleetwarm.hotspot.vm.Bytecode;
+import fleetwarm.hotspot.vm.FieldMarks;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
-import fleetwarm.hotspot.vm.VmStatics;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
@@ -74,7 +74,7 @@ final class Statics {
 
   /** An instance takes no code that folds a static which its service may overwrite. */
   private static Level ifTrusted(VmField field, boolean isKnown, Level level) {
-    return isKnown && VmStatics.trust(field) ? level : Level.PRIVATE;
+    return isKnown && FieldMarks.trust(field) ? level : Level.PRIVATE;
   }
 
   private static @Nullable String cleanValuesOf(VmField field) {

@@ -41,7 +41,7 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
   /** The address of a method that is inlined in the code. */
   public static final byte INLINED = 3;
 
-  /** A class with a static that the code has folded. It fills no hole. */
+  /** A class with a field that the code has folded. It fills no hole. */
   public static final byte FOLDED = 4;
 
   /** The method once more, if its frame needs a doubled stack. It fills no hole. */

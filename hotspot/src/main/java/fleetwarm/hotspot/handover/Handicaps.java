@@ -1,12 +1,12 @@
 package fleetwarm.hotspot.handover;
 
 import fleetwarm.hotspot.vm.Bytecode;
+import fleetwarm.hotspot.vm.FieldMarks;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
-import fleetwarm.hotspot.vm.VmStatics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,7 @@ final class Handicaps {
         && hasFixedContents(value.getClass(), vm)) {
       return CONTENTS_BYTES;
     }
-    if (VmStatics.isTrusted(field)) {
+    if (FieldMarks.isTrusted(field)) {
       return 0;
     }
     if (!(value instanceof VmField.Bits)) {

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.vm.FieldMarks;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
@@ -12,12 +13,10 @@ import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
-import fleetwarm.hotspot.vm.VmStatics;
 
 /**
- * Marks the statics that the service located before the {@link Tripwires} were laid. {@code
- * heap.so} has noted them: a count, and then rows of two JNI handles, for a class and for a field's
- * name.
+ * Marks the fields that the service located before the {@link Tripwires} were laid. {@code heap.so}
+ * has noted them: a count, and then rows of two JNI handles, for a class and for a field's name.
  */
 public final class EarlyQuestions {
   /** Once there are so many, it takes no more notes. */
@@ -48,9 +47,9 @@ public final class EarlyQuestions {
             mark(vm.classOf(holder), name, marker);
           }
         }
-        if ((notes == 0 || count == MOST) && wasUnsafeAsked(vm)) {
+        if (count == MOST || (notes == 0 && wasUnsafeAsked(vm))) {
           for (Class<?> type : vm.loadedClasses()) {
-            VmStatics.markIfReflectedOn(type);
+            FieldMarks.markIfReflectedOn(type);
           }
         }
         return;
@@ -65,7 +64,8 @@ public final class EarlyQuestions {
   private static void mark(VmClass holder, String name, long marker) {
     int index = 0;
     for (VmField field : holder.fields()) {
-      if (field.isStatic() && field.name().equals(name)) {
+      if (field.name().equals(name)
+          && (field.isStatic() || holder.mirror().getClassLoader() == null)) {
         Native.run(marker, holder.mirror(), null, VmClass.addressOf(holder.mirror()), index);
       }
       index++;

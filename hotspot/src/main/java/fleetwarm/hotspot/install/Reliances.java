@@ -23,8 +23,8 @@ import fleetwarm.hotspot.vm.VmMethod;
  * <p>The list ends with a zero. {@link Assembly} puts it where the VM frees it with the code.
  */
 public final class Reliances {
-  /** The code has folded one of the class's statics. */
-  static final int STATICS = 0;
+  /** The code has folded one of the class's fields. */
+  static final int FIELDS = 0;
 
   /** It has instructions of the class's, and takes what they name for resolved. */
   static final int RESOLUTIONS = 1;
@@ -53,7 +53,7 @@ public final class Reliances {
       byte form = image.forms()[i];
       long reliance = last;
       if (form == Image.FOLDED && symbols[i] instanceof Class<?> holder) {
-        reliance = VmClass.addressOf(holder) + STATICS;
+        reliance = VmClass.addressOf(holder) + FIELDS;
       } else if (form == Image.LARGE_FRAME || form == Image.RAW_ACCESS) {
         reliance = form;
       } else if ((i == 0 || form == Image.INLINED) && symbols[i] instanceof VmMethod method) {

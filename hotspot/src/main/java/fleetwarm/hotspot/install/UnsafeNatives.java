@@ -11,6 +11,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.FieldMarks;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Roots;
@@ -18,7 +19,6 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
-import fleetwarm.hotspot.vm.VmStatics;
 import java.lang.reflect.Modifier;
 
 /**
@@ -50,15 +50,38 @@ final class UnsafeNatives {
     this.locate = locate;
   }
 
-  /** Takes the tripwires' function that marks a field. */
-  static void watch(long locate) {
+  /** Takes the tripwires' functions that mark a field. */
+  static void watch(long locate, long locateInObjects) {
     UnsafeNatives natives = new UnsafeNatives(locate);
     try {
+      natives.watchFields(locateInObjects);
       natives.watchNames();
       natives.watchStores();
     } finally {
       natives.vm.release();
     }
+  }
+
+  /** The JDK asks by name for its own fields, so only a service asks so for one that is folded. */
+  private void watchFields(long locateInObjects) {
+    VmProcedure inVm = new VmProcedure();
+    Procedure mark = inVm.code;
+    Word holder =
+        mark.call(
+            Libjvm.symbol(Unexported.OOP_DESC_OBJ_FIELD_ACQUIRE),
+            mark.call(RESOLVE, inVm.one),
+            Word.of(Raw.i4(Libjvm.symbol(Unexported.FIELD_CLAZZ_OFFSET))));
+    mark.call(locateInObjects, mark.load(holder, VmClass.KLASS), inVm.a);
+
+    long original = Libjvm.symbol(Unexported.UNSAFE_OBJECT_FIELD_OFFSET0);
+    Procedure p = new Procedure();
+    Label thrown = p.label();
+    Word offset = p.call(original, p.argument(0), p.argument(1), p.argument(2));
+    p.jumpIfZero(offset, thrown);
+    p.call(inVm.finish(), p.argument(0), Word.ZERO, Word.ZERO, p.argument(2), Word.ZERO, offset);
+    p.mark(thrown);
+    p.give(offset);
+    bind("objectFieldOffset0", "(Ljava/lang/reflect/Field;)J", p.finish());
   }
 
   /** It finds statics too when it is asked for an object's field by name. */
@@ -199,7 +222,7 @@ final class UnsafeNatives {
     p.jumpIfZero(index, done);
     p.set(index, p.add(index, -1));
     p.jumpIfZero(
-        p.and(p.load(p.add(statuses, index), VmStatics.MARKS, 1), VmStatics.TRUSTED), next);
+        p.and(p.load(p.add(statuses, index), FieldMarks.MARKS, 1), FieldMarks.TRUSTED), next);
     p.call(FIELD_INFO, field, holder, index);
     Word start = p.load(field, Unpublished.FIELD_INFO_OFFSET, 4);
     p.jumpIf(start, Test.NOT_BELOW, p.add(inVm.a, inVm.other), next);

@@ -43,7 +43,8 @@ public class CommonSymbols {
   public static final String CI_OBJECT_KLASS = "_ZN8ciObject5klassEv";
   public static final String CI_OBJ_ARRAY_KLASS_VTABLE = "_ZTV15ciObjArrayKlass";
   public static final String CI_TYPE_ARRAY_KLASS_VTABLE = "_ZTV16ciTypeArrayKlass";
-  public static final String CLASS_CLASS_LOADER_OFFSET = "_ZN15java_lang_Class20_class_loader_offsetE";
+  public static final String CLASS_CLASS_LOADER_OFFSET =
+      "_ZN15java_lang_Class20_class_loader_offsetE";
   public static final String CLASS_LOADER_DATA_HOLDER = "_ZNK15ClassLoaderData6holderEv";
   public static final String CLASS_LOADER_DATA_IS_PLATFORM_CLASS_LOADER_DATA =
       "_ZNK15ClassLoaderData29is_platform_class_loader_dataEv";

@@ -1,10 +1,10 @@
 package fleetwarm.hotspot.names;
 
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.vm.FieldMarks;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
-import fleetwarm.hotspot.vm.VmStatics;
 import org.jspecify.annotations.Nullable;
 
 /** The value of a field that never changes once it is set. */
@@ -28,10 +28,24 @@ public final class FieldOf extends Name {
       return null;
     }
     if (object == null) {
-      return Jdk.initialize(type) && VmStatics.trust(field) ? field.read(type.mirror()) : null;
+      return Jdk.initialize(type) && FieldMarks.trust(field) ? field.read(type.mirror()) : null;
     }
     Object instance = world.resolve(object);
-    return instance != null && type.mirror().isInstance(instance) ? field.read(instance) : null;
+    if (instance == null || !type.mirror().isInstance(instance)) {
+      return null;
+    }
+    return isTextOrBox(instance) || FieldMarks.trust(field) ? field.read(instance) : null;
+  }
+
+  /**
+   * Many libraries ask where their fields lie. Code loads a box's number, and folds only a text
+   * that lies behind another folded field.
+   */
+  private static boolean isTextOrBox(Object object) {
+    return object instanceof String
+        || object instanceof Number
+        || object instanceof Boolean
+        || object instanceof Character;
   }
 
   @Override

@@ -7,11 +7,12 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.packaging.JvmSymbols.Needed;
+import java.util.List;
 
 /**
- * The part of {@code heap.so} that notes each static whose place anybody asks for, from the JVM's
- * start until the {@link Tripwires} are laid. To lay those before {@code main} would cost each
- * start over 10 ms. {@link EarlyQuestions} reads the notes.
+ * The part of {@code heap.so} that notes each foldable field whose place anybody asks for, from the
+ * JVM's start until the {@link Tripwires} are laid. To lay those before {@code main} would cost
+ * each start over 10 ms. {@link EarlyQuestions} reads the notes.
  */
 final class QuestionNotes {
   // The places of JNI's functions.
@@ -20,6 +21,9 @@ final class QuestionNotes {
 
   /** A {@code JNINativeMethod} has a name, a descriptor and then its function. */
   private static final int NATIVE_BYTES = 3 * Long.BYTES;
+
+  /** A procedure of ours for a function in a table of native methods. */
+  private record StandIn(Needed table, Needed original, int place) {}
 
   private final SharedObject library;
   private final JvmSymbols symbols;
@@ -37,22 +41,30 @@ final class QuestionNotes {
     ask.give(library.load(ask, notes));
     library.add("fleetwarm_questions", ask);
     int note = library.addHidden(note());
-    int byField = library.addHidden(byField(note));
-    int byMember = library.addHidden(byMember(note));
-    int byName = library.addHidden(byName(note));
+    int noteOfBoot = library.addHidden(ifOfBootLoader(note));
+    List<StandIn> standIns =
+        List.of(
+            standIn(Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_NAME, byName(note)),
+            byField(Needed.FIND_BY_FIELD, note),
+            byField(Needed.FIND_IN_OBJECTS_BY_FIELD, noteOfBoot),
+            byMember(
+                Needed.FIND_BY_MEMBER, Tripwires.KIND_AND_FINAL, Tripwires.SETS_STATIC_FINAL, note),
+            byMember(
+                Needed.FIND_IN_OBJECTS_BY_MEMBER,
+                Tripwires.KIND,
+                Tripwires.SETS_FIELD,
+                noteOfBoot));
 
     Procedure p = new Procedure();
     Label failed = p.label();
-    Word forField = slotOf(p, Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_FIELD, failed);
-    Word forName = slotOf(p, Needed.NATIVES_OF_UNSAFE, Needed.FIND_BY_NAME, failed);
-    Word forMember = slotOf(p, Needed.NATIVES_OF_HANDLES, Needed.FIND_BY_MEMBER, failed);
+    List<Word> slots = standIns.stream().map(s -> slotOf(p, s.table, s.original, failed)).toList();
     Word rows = Word.of(EarlyQuestions.MOST + 1);
     Word memory = library.call(p, "calloc", rows, Word.of(EarlyQuestions.ROW_BYTES));
     p.jumpIfZero(memory, failed);
     library.store(p, notes, memory);
-    p.store(forField, 0, library.address(p, byField));
-    p.store(forName, 0, library.address(p, byName));
-    p.store(forMember, 0, library.address(p, byMember));
+    for (int i = 0; i < slots.size(); i++) {
+      p.store(slots.get(i), 0, library.address(p, standIns.get(i).place));
+    }
     p.mark(failed);
     p.give(Word.ZERO);
     return library.addHidden(p);
@@ -71,25 +83,29 @@ final class QuestionNotes {
     return slot;
   }
 
-  /** The note comes first. If it is too late, the question meets the tripwires. */
-  private Procedure byField(int note) {
-    Procedure p = new Procedure();
-    noteParts(p, note, Needed.FIELDS_CLASS, Needed.FIELDS_NAME);
-    p.give(passOn(p, Needed.FIND_BY_FIELD));
-    return p;
+  private StandIn standIn(Needed table, Needed original, Procedure procedure) {
+    return new StandIn(table, original, library.addHidden(procedure));
   }
 
-  private Procedure byMember(int note) {
+  /** The note comes first. If it is too late, the question meets the tripwires. */
+  private StandIn byField(Needed original, int note) {
+    Procedure p = new Procedure();
+    noteParts(p, note, Needed.FIELDS_CLASS, Needed.FIELDS_NAME);
+    p.give(passOn(p, original));
+    return standIn(Needed.NATIVES_OF_UNSAFE, original, p);
+  }
+
+  /** It notes a member whose flags have the wanted bits under the mask. */
+  private StandIn byMember(Needed original, int mask, int wanted, int note) {
     Procedure p = new Procedure();
     Label other = p.label();
     p.jumpIfZero(p.argument(2), other);
     Word flags = partOf(p, Needed.GET_INT, Needed.MEMBERS_FLAGS);
-    Word kind = p.and(flags, Tripwires.KIND_AND_FINAL);
-    p.jumpIf(kind, Test.UNEQUAL, Word.of(Tripwires.SETS_STATIC_FINAL), other);
+    p.jumpIf(p.and(flags, mask), Test.UNEQUAL, Word.of(wanted), other);
     noteParts(p, note, Needed.MEMBERS_CLASS, Needed.MEMBERS_NAME);
     p.mark(other);
-    p.give(passOn(p, Needed.FIND_BY_MEMBER));
-    return p;
+    p.give(passOn(p, original));
+    return standIn(Needed.NATIVES_OF_HANDLES, original, p);
   }
 
   /** The JDK asks so for many fields of objects, most of which lie before the first static. */
@@ -121,6 +137,19 @@ final class QuestionNotes {
   private Word passOn(Procedure p, Needed function) {
     return p.call(
         symbols.addressOf(p, function), p.argument(0), p.argument(1), p.argument(2), p.argument(3));
+  }
+
+  /** Code folds the fields of no other objects, and libraries ask for thousands of those. */
+  private Procedure ifOfBootLoader(int note) {
+    Procedure p = new Procedure();
+    Label other = p.label();
+    Word at = p.low(symbols.valueOf(p, Needed.CLASSES_LOADER), 4);
+    Word get = symbols.addressOf(p, Needed.GET_REFERENCE);
+    p.jumpUnlessZero(p.call(get, p.argument(0), Word.ZERO, p.argument(1), at), other);
+    p.passTo(library.address(p, note));
+    p.mark(other);
+    p.give(Word.ZERO);
+    return p;
   }
 
   /** Takes JNI's environment, a class and a name. The class may still be unloaded. */

@@ -6,13 +6,13 @@ import fleetwarm.hotspot.machine.VmTables;
 import java.lang.ref.Reference;
 
 /**
- * Whether a static final can be trusted to keep its value. To overwrite one, the service must first
- * ask the VM where it lies, through JNI or through reflection and {@code Unsafe}.
+ * Whether a field that C2 folds can be trusted to keep its value. To overwrite one, the service
+ * must first ask the VM where it lies, through JNI or through reflection and {@code Unsafe}.
  *
  * <p>Two marks stand in spare bits of each field's status. Whoever sets one then reads the other,
  * so of a check and an asker at least one sees the other.
  */
-public final class VmStatics {
+public final class FieldMarks {
   /** The service has asked where it lies. */
   public static final int LOCATED = 0x40;
 
@@ -29,7 +29,7 @@ public final class VmStatics {
   private static final long PUBLIC_FIELDS =
       Raw.UNSAFE.objectFieldOffset(LISTS, "declaredPublicFields");
 
-  private VmStatics() {}
+  private FieldMarks() {}
 
   /** Marks a class's fields as located if it has given them out, which {@code Unsafe} asks for. */
   public static void markIfReflectedOn(Class<?> type) {
@@ -41,10 +41,10 @@ public final class VmStatics {
     }
   }
 
-  /** Marks a static as trusted, unless the service may overwrite it. */
+  /** Marks a field as trusted, unless the service may overwrite it. */
   public static boolean trust(VmField field) {
     long marks = field.status();
-    return Raw.word(field.holder.klass + NATIVE_IDS) == 0
+    return (!field.isStatic() || Raw.word(field.holder.klass + NATIVE_IDS) == 0)
         && (Raw.UNSAFE.getByteVolatile(null, marks) & LOCATED) == 0
         && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
   }
