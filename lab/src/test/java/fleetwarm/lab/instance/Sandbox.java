@@ -26,7 +26,9 @@ import javax.tools.ToolProvider;
 /** A folder in which a test compiles guests and starts fleetwarm, as a user would. */
 public final class Sandbox implements AutoCloseable {
   public static final String LAUNCHER = System.getProperty("fleetwarm.launcher");
-  private static final long LIMIT_S = 30;
+
+  /** Only tells a hang from a busy machine. A test of a promised time has its own limit. */
+  private static final long LIMIT_S = 300;
 
   /** A service with a hot routine that relies on a constant and on a class that loads late. */
   static final String PRICES =
