@@ -19,5 +19,7 @@ both() {
 }
 both 96m
 [ "$wrong" = 0 ] && grep -qx 'exit 0' got || broken "the control failed: $(cat report err)"
+[ "$(statistic stats.json installed_from_cache)" -gt 0 ] || broken "the control ran no cached code"
 both 40m
+grep -q 'running cache-free: the build leaves too little' err || wrong=1
 finish

@@ -1,5 +1,5 @@
 #!/bin/sh
-# A guest gets other messages than java's for a malformed name of a class, and for a null inside the library.
+# A guest gets other messages than java's for a null inside the library.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/small/small.sh"
 
@@ -17,6 +17,5 @@ END
 }
 throwing "control: a missing class" 'Class.forName("no.Such")'
 [ "$wrong" = 0 ] && grep -q no.Such got || broken "the control differs: $(cat got got.err)"
-throwing "a malformed name" 'Class.forName("a..b")'
 throwing "a null inside the library" '"text".concat(null)'
 finish

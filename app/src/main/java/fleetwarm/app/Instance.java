@@ -150,11 +150,11 @@ final class Instance extends Thread {
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
         var cache = options.cache.config(source, options.className);
-        if (cache != null && build.unlistedFolder() != null) {
+        String obstacle = cache == null ? null : obstacleToCache(build);
+        if (obstacle != null) {
           // Unless somebody watches the cache's work, the streams stay as under java.
           if (timed || options.seed) {
-            System.err.println(
-                "fleetwarm: running cache-free: cannot list " + build.unlistedFolder());
+            System.err.println("fleetwarm: running cache-free: " + obstacle);
           }
           cache = null;
         }
@@ -168,6 +168,15 @@ final class Instance extends Thread {
       }
       return guest;
     }
+  }
+
+  private @Nullable String obstacleToCache(Classes build) {
+    if (build.unlistedFolder() != null) {
+      return "cannot list " + build.unlistedFolder();
+    }
+    return options.heap.holdsBeside(build.heldBytes(), build.fileBytes())
+        ? null
+        : "the build leaves too little of the host's heap. Raise -XX:MaxHeapSize.";
   }
 
   private @Nullable RequestLoop newLoop() throws IOException {

@@ -1,5 +1,7 @@
 package fleetwarm.runtime;
 
+import fleetwarm.runtime.model.Sizes;
+
 /**
  * What a guest's reachable objects may take. Neither figure depends on the cache or on the tiers.
  *
@@ -38,6 +40,14 @@ public record HeapLimit(long stockBytes, long hostBytes) {
   public long hostBytesBeside(long buildBytes) {
     long excess = buildBytes - Math.max(reserve() / 4, reserve() - 2 * codeBytes() - FIXED_BYTES);
     return Math.max(hostBytes / 4, hostBytes - Math.max(0, excess));
+  }
+
+  /**
+   * Tells whether a build leaves the guest its limit once all its classes are initialized.
+   * Otherwise the host's heap fills first, and when it does depends on what else lies there.
+   */
+  public boolean holdsBeside(long heldBytes, long classFileBytes) {
+    return hostBytesBeside(heldBytes + Sizes.ofInitialized(classFileBytes)) > hostBytes / 4;
   }
 
   private static long reserve() {

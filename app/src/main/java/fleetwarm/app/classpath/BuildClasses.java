@@ -121,9 +121,14 @@ public final class BuildClasses implements Classes {
 
   @Override
   public long heldBytes() {
+    return fileBytes() + (long) ROW_BYTES * classes.size();
+  }
+
+  @Override
+  public long fileBytes() {
     long bytes = 0;
     for (byte[] file : classes.values()) {
-      bytes += ROW_BYTES + file.length;
+      bytes += file.length;
     }
     return bytes;
   }

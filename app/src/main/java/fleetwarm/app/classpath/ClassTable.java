@@ -102,6 +102,10 @@ final class ClassTable implements Closeable {
     return null;
   }
 
+  long blockBytes() {
+    return slotsStart;
+  }
+
   @Override
   public void close() throws IOException {
     file.close();

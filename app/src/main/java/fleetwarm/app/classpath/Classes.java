@@ -22,6 +22,9 @@ public interface Classes {
     return 0;
   }
 
+  /** About the size of all its class files. */
+  long fileBytes();
+
   /** A folder whose classes the fingerprint lacks, as it cannot be listed; or null. */
   default @Nullable File unlistedFolder() {
     return null;

@@ -43,6 +43,11 @@ final class PreparedClasses implements Classes {
     return table.fingerprint.clone();
   }
 
+  @Override
+  public long fileBytes() {
+    return table.blockBytes();
+  }
+
   private BuildClasses readSameBuild(String trouble) throws IOException {
     log.println("fleetwarm: " + trouble + PreparedBuilds.ADVICE);
     BuildClasses build = BuildClasses.read(classPath);

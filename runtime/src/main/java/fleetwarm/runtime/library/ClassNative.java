@@ -72,13 +72,20 @@ final class ClassNative implements Native {
 
   /** A loader is asked for the elements of an array. What the JVM itself refuses has slashes. */
   private static String missingName(String className, boolean hasLoader) {
-    int at = className.lastIndexOf('[');
-    if (className.contains("/") || (hasLoader && !className.startsWith("["))) {
+    if (className.contains("/")) {
       return className;
-    } else if (hasLoader && className.startsWith("[L", at) && className.endsWith(";")) {
-      return className.substring(at + 2, className.length() - 1);
     }
-    return className.replace('.', '/');
+    String element = className;
+    int at = className.lastIndexOf('[');
+    if (className.startsWith("[") && className.startsWith("[L", at) && className.endsWith(";")) {
+      element = className.substring(at + 2, className.length() - 1);
+    }
+    boolean isRefused =
+        element.isEmpty()
+            || ("." + element).contains("..")
+            || element.contains(";")
+            || element.contains("[");
+    return hasLoader && !isRefused ? element : className.replace('.', '/');
   }
 
   /** Stops the guest at a class that the stock JVM would find and the library lacks. */

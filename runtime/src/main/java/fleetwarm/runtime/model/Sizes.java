@@ -113,6 +113,11 @@ public final class Sizes {
   public static long ofModule(GuestModule module) {
     return module.siteHost != null || module.pool == null
         ? 0
-        : 4L * module.pool.bytes.length + 512L * module.routines.length;
+        : ofInitialized(module.pool.bytes.length) + 512L * module.routines.length;
+  }
+
+  /** The part of {@link #ofModule} that follows from the size of class files. */
+  public static long ofInitialized(long classFileBytes) {
+    return 4 * classFileBytes;
   }
 }
