@@ -1,12 +1,10 @@
-"""With NGINX naming that program, it takes the place of the stand-in."""
-
 import contextlib
 import os
-import re
 import socket
 import sys
 import threading
 
+from messages import answer, message
 from rig import Rig, broken
 
 r = Rig(sys.argv[1], nodes=1)
@@ -14,23 +12,14 @@ r.up()
 NODE = int(r.addresses[0].split(":")[1])
 
 
-def message(stream):
-    head = b""
-    while (line := stream.readline()).strip():
-        head += line
-    length = re.search(rb"(?i)content-length: *(\d+)", head)
-    return head and head + b"\r\n" + stream.read(int(length[1]) if length else 0)
-
-
 def serve(client, passes_interim):
     with contextlib.suppress(OSError), client, client.makefile("rb") as requests:
         while request := message(requests):
             with socket.create_connection(("127.0.0.1", NODE)) as far, far.makefile("rb") as answers:
                 far.sendall(request)
-                while (answer := message(answers)).startswith(b"HTTP/1.1 1"):
-                    if passes_interim:
-                        client.sendall(answer)
-                client.sendall(answer)
+                held = []
+                last = answer(answers, client.sendall if passes_interim else held.append)
+                client.sendall(b"".join(piece for piece in held if not piece.startswith(b"HTTP/1.1 1")) + last)
 
 
 def proxy(port, passes_interim):
@@ -41,18 +30,6 @@ def proxy(port, passes_interim):
             threading.Thread(target=serve, args=(server.accept()[0], passes_interim), daemon=True).start()
 
     threading.Thread(target=accept, daemon=True).start()
-
-
-def nginx(port):
-    kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
-    paths = " ".join(f"{kind}_temp_path {r.work}/{kind};" for kind in kinds)
-    with open(r.work + "/nginx.conf", "w") as out:
-        out.write(
-            f"""daemon off; master_process off; pid {r.work}/nginx.pid; events {{}}
-            http {{ access_log off; {paths}
-              server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass http://127.0.0.1:{NODE}; }} }} }}"""
-        )
-    r.spawn("nginx", "-e", "stderr", "-p", r.work, "-c", r.work + "/nginx.conf", launcher=os.environ["NGINX"])
 
 
 def outages(port):
@@ -68,10 +45,7 @@ def outages(port):
 
 
 proxy(NODE + 1, passes_interim=True)
-if os.environ.get("NGINX"):
-    nginx(NODE + 2)
-else:
-    proxy(NODE + 2, passes_interim=False)
+proxy(NODE + 2, passes_interim=False)
 print("expected: an instance that idles for 20 s takes the cache for reachable all along")
 print("control, through a proxy that passes interim answers:")
 if outages(NODE + 1):

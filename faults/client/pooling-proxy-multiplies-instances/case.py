@@ -1,24 +1,16 @@
 import collections
 import contextlib
-import re
 import socket
 import sys
 import threading
 import time
 
+from messages import answer, message
 from rig import Rig, broken, until
 
 r = Rig(sys.argv[1], nodes=1)
 r.up()
 NODE = int(r.addresses[0].split(":")[1])
-
-
-def message(stream):
-    head = b""
-    while (line := stream.readline()).strip():
-        head += line
-    length = re.search(rb"(?i)content-length: *(\d+)", head)
-    return head and head + b"\r\n" + stream.read(int(length[1]) if length else 0)
 
 
 def serve(client, pool, size):
@@ -28,12 +20,11 @@ def serve(client, pool, size):
             far = pool.popleft() if len(pool) >= size else socket.create_connection(("127.0.0.1", NODE))
             far.sendall(request)
             with far.makefile("rb") as answers:
-                while (answer := message(answers)).startswith(b"HTTP/1.1 1"):
-                    client.sendall(answer)
-            if not answer:
+                last = answer(answers, client.sendall)
+            if not last:
                 return
             pool.append(far)
-            client.sendall(answer)
+            client.sendall(last)
 
 
 def proxy(port, pools):

@@ -28,8 +28,15 @@ final class Connection {
   static final int PEEK_BYTES = 4_096;
 
   private static final int MAX_HEAD_BYTES = 8_192;
+  private static final int BUFFER_BYTES = 1_024;
+
+  /** An envelope's last bytes follow its answer at once. */
+  private static final int ENVELOPE_END_MS = 100;
+
   private static final String STATUS_LINE = "HTTP/1.1 ";
   private static final String CONTENT_LENGTH = "content-length:";
+  private static final String ENVELOPE = "content-type: " + Heartbeat.ENVELOPE_TYPE;
+  private static final String CHUNKED = "transfer-encoding: chunked";
   private static final String GENERATION = Roster.GENERATION_HEADER + ":";
 
   /** Who a node of an earlier release has said it is, until a head shows other members. */
@@ -37,7 +44,12 @@ final class Connection {
 
   private final Socket socket;
   private final DeadlineInput timed;
-  private final BufferedInputStream in;
+  private final BufferedInputStream wire;
+
+  /** The wire, or the body of the envelope that has come on it. */
+  private BufferedInputStream in;
+
+  private boolean isChunked;
   private int headLeft;
   private long bodyLeft;
   private int generation;
@@ -46,16 +58,29 @@ final class Connection {
   Connection(Socket socket) {
     this.socket = socket;
     timed = new DeadlineInput(socket);
-    in = new BufferedInputStream(timed, 1_024);
+    wire = new BufferedInputStream(timed, BUFFER_BYTES);
+    in = wire;
   }
 
   /** Blocks only if the body outgrows the socket's buffer; closing the socket ends that. */
   void post(Address address, String query, byte[] body) throws IOException {
+    leaveEnvelope();
     String head =
         ("POST " + Request.PATH + query + " HTTP/1.1\r\nHost: " + address)
+            + ("\r\nAccept: */*, " + Heartbeat.ENVELOPE_TYPE)
             + ("\r\nContent-Length: " + body.length + "\r\n\r\n");
     byte[] message = new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
     socket.write(message);
+  }
+
+  private void leaveEnvelope() throws IOException {
+    if (!in.equals(wire)) {
+      timed.setDeadline(Clock.after(ENVELOPE_END_MS));
+      if (in.read() >= 0) {
+        throw new IOException("the answer's envelope goes on after the answer");
+      }
+      in = wire;
+    }
   }
 
   /** The last of the headers has no line break. */
@@ -90,32 +115,44 @@ final class Connection {
     boolean isHeartbeat = readHead(deadlineNs) == Heartbeat.HTTP_STATUS;
     if (!isHeartbeat) {
       in.reset();
+    } else if (isChunked) {
+      in = new BufferedInputStream(new ChunkedInput(wire), BUFFER_BYTES);
     }
     return isHeartbeat;
   }
 
-  /** Reads the response's head, and returns its status code. */
+  /** Reads the response's head, and returns its status code. That of an envelope is a heartbeat. */
   long readHead(long deadlineNs) throws IOException {
     timed.setDeadline(deadlineNs);
     headLeft = MAX_HEAD_BYTES;
     bodyLeft = 0;
     isNodeFull = false;
+    isChunked = false;
+    boolean isEnvelope = false;
     String first = readLine();
     if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
       throw new MalformedException("the answer is not HTTP/1.1");
     }
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
-      if (line.regionMatches(true, 0, CONTENT_LENGTH, 0, CONTENT_LENGTH.length())) {
+      isChunked |= startsWith(line, CHUNKED);
+      isEnvelope |= startsWith(line, ENVELOPE);
+      if (startsWith(line, CONTENT_LENGTH)) {
         bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
-      } else if (line.regionMatches(true, 0, GENERATION, 0, GENERATION.length())) {
+      } else if (startsWith(line, GENERATION)) {
         int told = (int) number(line.substring(GENERATION.length()));
         sender = told == generation ? sender : null;
         generation = told;
-      } else if (line.regionMatches(true, 0, Limits.FULL_HEADER, 0, Limits.FULL_HEADER.length())) {
+      } else if (startsWith(line, Limits.FULL_HEADER)) {
         isNodeFull = true;
       }
     }
-    return number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
+    return isEnvelope
+        ? Heartbeat.HTTP_STATUS
+        : number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
+  }
+
+  private static boolean startsWith(String line, String start) {
+    return line.regionMatches(true, 0, start, 0, start.length());
   }
 
   /** Reads the body into a range until that is full or the time is up. Returns how much came. */

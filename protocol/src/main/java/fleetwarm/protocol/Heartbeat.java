@@ -9,6 +9,14 @@ package fleetwarm.protocol;
 public final class Heartbeat {
   public static final int HTTP_STATUS = 102;
   public static final String RESPONSE = "HTTP/1.1 " + HTTP_STATUS + " Processing\r\n\r\n";
+
+  /**
+   * A caller that accepts this type gets the heartbeats and the answer as the body of one response
+   * with status 200, the <em>envelope</em>. Proxies pass that on, where many lose interim
+   * responses.
+   */
+  public static final String ENVELOPE_TYPE = "application/http";
+
   public static final int INTERVAL_MS = Limits.FOLLOW_WAIT_MS;
 
   /** The longest wait that a poll may name. */

@@ -6,6 +6,7 @@ import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
+import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Sealer;
@@ -44,8 +45,11 @@ final class ClientReply implements Reply {
 
   /** Has the service answer. A full node holds no poll, and refuses those that are too many. */
   void ask(Service service) {
-    if (isKept || !(incoming.request() instanceof Request.Follow follow)) {
+    if (!(incoming.request() instanceof Request.Follow follow)) {
       service.handle(incoming.request(), this);
+    } else if (isKept) {
+      service.handle(
+          responder.takesHeartbeats() ? follow : follow.within(Limits.FOLLOW_WAIT_MS), this);
     } else if (follow.cursor().position().length == 0 || responder.tryPoll()) {
       service.handle(follow.within(0), this);
     } else {

@@ -8,7 +8,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.Stretch;
-import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Roster;
@@ -43,9 +42,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private static final byte[] EMPTY = new byte[0];
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
   private static final String BYTES = "application/octet-stream";
-  private static final ByteBuf HEARTBEAT =
-      Unpooled.unreleasableBuffer(
-          Unpooled.directBuffer().writeBytes(Heartbeat.RESPONSE.getBytes(UTF_8)));
 
   /** A refusal or a receipt needs no room, as the limit on connections bounds them all. */
   private static final int TINY_ANSWER_BYTES = 256;
@@ -65,6 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private int received;
 
   private boolean answering;
+  private boolean isInEnvelope;
   private boolean closing;
   private boolean hasShownKey;
   private boolean isKept;
@@ -208,16 +205,30 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     later(() -> write(OK, BYTES, first.get(), rest));
   }
 
-  /** It goes past the HTTP encoder, so that an idle follower costs a system call and no more. */
+  @Override
+  public boolean takesHeartbeats() {
+    return head != null && (Envelope.isHttp11(head) || Envelope.isAcceptedBy(head));
+  }
+
   @Override
   public void heartbeat() {
-    later(
-        () -> {
-          if (socket.isActive()) {
-            ChannelHandlerContext raw = socket.pipeline().firstContext();
-            var unused = raw.writeAndFlush(HEARTBEAT.duplicate(), raw.voidPromise());
-          }
-        });
+    later(this::writeHeartbeat);
+  }
+
+  /** Most go past the HTTP encoder, so that an idle follower costs a system call and no more. */
+  private void writeHeartbeat() {
+    if (head == null || !socket.isActive()) {
+      return;
+    }
+    if (!isInEnvelope && Envelope.isAcceptedBy(head)) {
+      isInEnvelope = true;
+      send(Envelope.opening(head));
+      socket.flush();
+    } else {
+      ChannelHandlerContext raw = socket.pipeline().firstContext();
+      ByteBuf bytes = Envelope.heartbeat(isInEnvelope && Envelope.isHttp11(head));
+      var unused = raw.writeAndFlush(bytes, raw.voidPromise());
+    }
   }
 
   @Override
@@ -279,7 +290,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       write(SERVICE_UNAVAILABLE, TEXT, NO_ROOM, null);
       return;
     }
-    if (isShed || head == null || !HttpUtil.isKeepAlive(head)) {
+    if (isShed
+        || head == null
+        || !HttpUtil.isKeepAlive(head)
+        || (isInEnvelope && !Envelope.isHttp11(head))) {
       readNoMore();
     }
     head = null;
@@ -295,7 +309,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
-    send(response);
+    send(isInEnvelope ? Envelope.enclose(response) : response);
+    isInEnvelope = false;
     send(Unpooled.wrappedBuffer(first));
     if (rest != null) {
       StretchRegion region = new StretchRegion(rest, routes.diskWaits(), onBug::accept);

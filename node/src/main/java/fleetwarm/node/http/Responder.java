@@ -32,7 +32,10 @@ interface Responder {
    */
   void frames(Supplier<byte[]> first, @Nullable Stretch rest);
 
-  /** Sends an interim response, before the answer. */
+  /** On the event loop: whether the caller of the present request may be sent heartbeats. */
+  boolean takesHeartbeats();
+
+  /** Tells the caller, before the answer, that there is nothing new. */
   void heartbeat();
 
   boolean isAbandoned();

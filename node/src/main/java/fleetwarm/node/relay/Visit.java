@@ -76,18 +76,20 @@ final class Visit extends SimpleChannelInboundHandler<FullHttpRequest> {
             next -> {
               var unused = relay.segment(next, node);
             });
+    // HTTP/1.0 has no interim responses.
+    Runnable beat =
+        request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? () -> {} : () -> beat(context);
     Future<?> heartbeats =
         context
             .executor()
-            .scheduleAtFixedRate(
-                () -> beat(context), Relaying.HEARTBEAT_MS, Relaying.HEARTBEAT_MS, MILLISECONDS);
+            .scheduleAtFixedRate(beat, Relaying.HEARTBEAT_MS, Relaying.HEARTBEAT_MS, MILLISECONDS);
     boolean hasWaited = !frame.isDone();
     var unused =
         frame.whenCompleteAsync(
             (bytes, failure) -> {
               heartbeats.cancel(false);
               if (hasWaited) {
-                beat(context);
+                beat.run();
               }
               if (failure == null) {
                 relay.countServed(bytes.length);
