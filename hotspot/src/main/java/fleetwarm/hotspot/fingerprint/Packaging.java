@@ -87,6 +87,9 @@ final class Packaging {
     try (Folder folder = new Folder(webapps)) {
       for (String name = folder.next(); name != null; name = folder.next()) {
         File application = new File(webapps, name);
+        if (Inode.of(new File(base, "webapps-javaee/".concat(name))) != null) {
+          continue; // Tomcat writes it from that one, so a first start would lack it.
+        }
         if (FileNames.isFile(application) && Archive.isArchive(name)) {
           add("webapps/".concat(name), application);
         } else if (!isUnpackedByTomcat(application)) {
