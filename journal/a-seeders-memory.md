@@ -12,7 +12,7 @@ All figures are from one run each, at 250 requests a second, on a busy machine w
 | Only refuse to bid | At a start nearly all the room is free, whatever the service will take. It still spares small pods, and running instances that have grown. |
 | Stop with 48 MiB left | The pod of 320 MiB stopped at about 260, **and was killed all the same.** The guess was that stopping ends the growth. But C2 had been kept waiting, and then compiled all that was hot. |
 | Stop with 96 MiB left | It stopped during its boot, peaked at 286 and settled at 274. Plain `java` settled at 256. |
-| The same, but let a compile use that reserve for 5 s | Chosen. The moment at 465 MiB would otherwise have stopped a pod of 512 that fits. While C2 waits, or with under 24 MiB left, it stops at once. |
+| The same, but let a compile use that reserve for 5 s | Chosen. A pod of 512 MiB then seeded to the end, and one of 384 stopped, peaked at 342 and served on. With 48 MiB and no such patience, one compile had stopped a pod of 512. While C2 waits, or with under 24 MiB left, it stops at once. |
 
 Before it judges, a seeder has the C library give back its free pages. At the end of a seeding, that was 45 MiB.
 
@@ -22,4 +22,4 @@ Room is the limit less the group's use, with cached files counted as free. The a
 
 A seeder reads a few small files four times a second, and an instance once for each bid. A pod needs 160 MiB of room to bid, so pods under about 200 MiB never seed. A build that has only such pods stays cold until one larger instance seeds it, and `status` says why.
 
-A seeder that has stopped keeps its profiles. Heap that the JVM has yet to touch does not count as used. So a service whose heap later grows to fill its limit can still be killed for what its seeding left.
+A seeder that has stopped keeps its profiles. One compile can take more than the reserve. Heap that the JVM has yet to touch does not count as used. So a service whose heap later grows to fill its limit can still be killed for what its seeding left.

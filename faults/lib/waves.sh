@@ -1,12 +1,16 @@
 # shellcheck shell=sh
 # Writes and compiles the class Waves. Source it after common.sh.
-# For each line "WAVE CALLS" of its input, it collects its garbage and calls that wave's methods. Wave 0 has 3, and waves 1 to 8 have 100 each.
+# For each line "WAVE CALLS" of its input, it calls that wave's methods, and for "gc" it collects its garbage.
+# Wave 0 has 3 methods, and waves 1 to 8 have 100 each. Each method has $loops loops.
 {
   echo 'public class Waves {'
   for wave in 0 1 2 3 4 5 6 7 8; do
-    calls=''
+    calls='' body=''
+    for shift in $(seq "${loops:-1}"); do
+      body="$body for (int k = x & 3; k > 0; k--) x = (x * 31 + $wave) ^ (x >>> 3) ^ (x << $shift) / (k + 2);"
+    done
     for i in $(seq $((wave == 0 ? 3 : 100))); do
-      echo "static int w${wave}m$i(int x) { for (int k = x & 3; k > 0; k--) x = (x * 31 + $i) ^ (x >>> 3) ^ (x << $wave) / (k + 2); return x % (x >>> 8 | 1); }"
+      echo "static int w${wave}m$i(int x) { $body return (x + $i) % (x >>> 8 | 1); }"
       calls="$calls x += w${wave}m$i(x);"
     done
     echo "static int wave$wave(int x) { $calls return x; }"
@@ -15,7 +19,10 @@
   public static void main(String[] a) throws Exception {
     var input = new java.io.BufferedReader(new java.io.InputStreamReader(System.in));
     for (String line; (line = input.readLine()) != null; ) {
-      System.gc();
+      if (line.equals("gc")) {
+        System.gc();
+        continue;
+      }
       int x = 1;
       for (int calls = Integer.parseInt(line.substring(2)); calls > 0; calls--) {
         x = calls + switch (line.charAt(0)) {
@@ -28,7 +35,7 @@ jvm="$jvm -XX:CompileCommand=quiet -XX:CompileCommand=exclude,Waves::wave* -XX:C
 
 # seed_waves WAVE...
 seed_waves() {
-  for wave; do echo "$wave 30000"; done | "$launcher" java --seed --batch --name case -- $jvm Waves >seeder.out 2>&1 ||
+  for wave; do echo "$wave 30000"; done | "$launcher" java --seed --batch -- $jvm Waves >seeder.out 2>&1 ||
     broken "the seeder failed: $(cat seeder.out)"
 }
 

@@ -8,6 +8,8 @@
 
 **Fix.** Each install adds the room that it took to `CodeCache::_last_unloading_used`, under the code cache's lock. So only the JVM's own compiles count as growth. A code cache that is nearly full still ages all code quickly, as HotSpot judges that by what is free.
 
+In 170 s, the Quarkus pod had 6,338 losses without the fix, and 311 with it. Both had about 300 in their boot. That is one run each, with 8,400 and 6,400 entries in use.
+
 **Not chosen.** With `NmethodSweepActivity=0` or `-XX:-UseCodeCacheFlushing`, a full code cache would stay full.
 
 **Cost.** One more call for each install. Installs no longer set off the collection that HotSpot asks for when its code cache has grown by 15%. Shared code still ages as the JVM's own does, where that is compiled quickly.

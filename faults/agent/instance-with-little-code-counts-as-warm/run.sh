@@ -6,7 +6,12 @@
 seed_waves 0
 
 warm() { "$launcher" status --json >status.json 2>&1 && grep -Eq "\"warm\": *$1" status.json; }
-has_compiled() { [ "$("$bin/jcmd" "$pid" Compiler.codelist | grep -Ec '^[0-9]+ 4 0 Waves.w[1-8]m')" -ge 700 ]; }
+
+# The JVM forgets a request for a method that is no longer called, so the calls go on.
+has_compiled() {
+  for wave in 1 2 3 4 5 6 7 8; do echo "$wave 20000"; done >&9
+  [ "$("$bin/jcmd" "$pid" Compiler.codelist | grep -Ec '^[0-9]+ 4 0 Waves.w[1-8]m')" -ge 700 ]
+}
 
 mkfifo input
 "$launcher" java --stats instance.json -- $jvm Waves <input >answers 2>instance.err &
@@ -14,7 +19,6 @@ pid=$!
 exec 9>input
 echo '0 3' >&9
 await "the control, a warm instance" warm 1
-for wave in 1 2 3 4 5 6 7 8; do echo "$wave 100000"; done >&9
 await "its own compiles" has_compiled
 deadline=$(($(date +%s) + 60))
 until status_says 'has compiled most of its hot code itself' || [ "$(date +%s)" -ge $deadline ]; do sleep 1; done

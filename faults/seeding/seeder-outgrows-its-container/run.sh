@@ -48,6 +48,7 @@ start
 await "a decision" has_decided
 stands_aside "with 112 MiB left"
 ! grep 'chosen to seed' instance.err || wrong=1
+[ "$wrong" = 0 ] || finish
 
 use 300
 start
