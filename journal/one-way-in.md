@@ -27,3 +27,5 @@
 | Keep a jar that only prints what to do | Chosen. `heap.so` does nothing without the launcher's option, so the heap is plain `java`'s too. |
 
 The JVM still refuses that jar where it refuses any agent, as it always did.
+
+**What we got wrong at first.** `start.so` has the JDK export a package, which uses the JVM's first lambda. That brought back [a failure beside an earlier agent](bugs/earlier-agent-loses-all-lambdas.md), so the classes for handles now load before that call. And `Instrumentation` had loaded some iterators of the JDK that our threads need, which are now on our own list. Existing cases showed both.

@@ -92,6 +92,7 @@ final class JdkClasses {
       java.lang.InterruptedException
       java.lang.MatchException
       java.lang.NoSuchFieldError
+      java.lang.NoSuchMethodError
       java.lang.NumberFormatException
       java.lang.Readable
       java.lang.ScopedValue
@@ -116,6 +117,7 @@ final class JdkClasses {
       java.util.ArrayList$SubList$1
       java.util.Arrays$ArrayItr
       java.util.Arrays$ArrayList
+      java.util.Collections$EmptyIterator
       java.util.Collections$UnmodifiableCollection$1
       java.util.Collections$UnmodifiableRandomAccessList
       java.util.ConcurrentModificationException
@@ -124,6 +126,8 @@ final class JdkClasses {
       java.util.DualPivotQuicksort$SortOperation
       java.util.HashMap$ValueIterator
       java.util.HashMap$Values
+      java.util.ImmutableCollections$Set12$1
+      java.util.ImmutableCollections$SetN$SetNIterator
       java.util.LinkedHashMap
       java.util.LinkedHashMap$LinkedEntryIterator
       java.util.LinkedHashMap$LinkedEntrySet
