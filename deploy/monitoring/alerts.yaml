@@ -4,13 +4,20 @@ groups:
     rules:
       - alert: FleetwarmServiceIsCold
         expr: |
-          sum by (service) (fleetwarm_node_instances{state!~"warm|seeding|revoked.*"})
+          sum by (service) (fleetwarm_node_instances{state!~"warm|seeding|a control|revoked.*"})
             / sum by (service) (fleetwarm_node_instances) > 0.5
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: Most instances of {{ $labels.service }} run no shared code.
           description: Run "fleetwarm status" to see why.
+      - alert: FleetwarmBuildIsSlow
+        expr: avg by (service, build) (fleetwarm_node_build_slow) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The build {{ $labels.build }} of {{ $labels.service }} runs slower than plain java.
+          description: Run "fleetwarm savings" to see what that costs.
       - alert: FleetwarmServiceStartsPlain
         expr: time() - max by (service, cause) (fleetwarm_node_plain_start_timestamp_seconds) < 3600
         labels: {severity: warning}

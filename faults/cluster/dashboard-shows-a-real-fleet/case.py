@@ -38,7 +38,7 @@ def series(text, job, first_hour):
 
 
 def gives(query, samples):
-    for variable, value in ("$service", ".*"), ("$__range", "2h"), ("$saved_seconds", "18"):
+    for variable, value in ("$service", ".*"), ("$__range", "2h"):
         query = query.replace(variable, value)
     return {"expr": query, "eval_time": "150m", "exp_samples": [{"labels": k, "value": v} for k, v in samples.items()]}
 
@@ -84,7 +84,6 @@ check(
     series(node, "node", 0) + series(instance, "mart", 1),
     fires(),
     gives(panels.pop("Share of warm starts"), {'{job="mart"}': 1}),
-    gives(panels.pop("Compile time saved, estimated"), {'{job="mart"}': 18}),
     gives(panels.pop("Ready nodes"), {"{}": 1}),
 )
 node = changed(node, members=4, full=1, stored_bytes=9, disk_quota_bytes=10)
@@ -112,5 +111,27 @@ starts, labels = panels.pop("Starts as plain java"), '{service="pay",cause="jvm-
 check("the first plain start shows", plain, fires("ServiceStartsPlain"), gives(starts, {labels: 1}))
 next(each for each in plain if "_total" in each["series"])["values"] = "5x59 7x19 stale 7x19 stale 1x60"
 check("older ones, a lost scrape and a node's restart add none", plain, gives(starts, {labels: 3}))
-f.expect("those were all panels and alerts", not panels and rules.count("alert:") == 9, list(panels))
+home = Path(r.launcher).parent
+jars = f"{home / 'target/fleetwarm' if (home / 'pom.xml').exists() else home}/lib/tools/*"
+build = next(each["fingerprint"] for each in r.status()["builds"] if each["names"] == ["mart-1.2.0"])
+r.run("-cp", jars, str(Path(__file__).with_name("Reports.java")), build, launcher=os.environ["JAVA_HOME"] + "/bin/java")
+slow = "\n".join(re.findall(r"^fleetwarm_node_(?:build_|ready).*", scrape(0, "fleetwarm_node_build_slow{"), re.M))
+bounds = [f'{{service="mart",build="{build[:16]}",bound="{bound}"}}' for bound in ("low", "estimate", "high")]
+check(
+    "a slow build shows what it costs, once for all nodes",
+    series(slow, "node", 0) + series(slow, "other", 0),
+    fires("BuildIsSlow"),
+    gives(panels.pop("Cores saved"), {'{service="mart"}': -3}),
+    gives(panels.pop("Steady speed"), dict.fromkeys(bounds, 0.5)),
+    gives(panels.pop("CPU time saved by a start"), dict.fromkeys(bounds, 16)),
+    gives(
+        panels.pop("Where cores are saved and spent"),
+        {f'{{service="mart",part="{k}"}}': v for k, v in dict(starts=2, speed=-4, seeders=0, controls=-1).items()},
+    ),
+    gives(
+        panels.pop("Instances that are measured"),
+        {f'{{service="mart",group="{k}"}}': v for k, v in dict(warm=8, control=8, seeder=0).items()},
+    ),
+)
+f.expect("those were all panels and alerts", not panels and rules.count("alert:") == 10, list(panels))
 f.finish()

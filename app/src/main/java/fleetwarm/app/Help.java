@@ -19,6 +19,7 @@ final class Help {
         cluster   Run a whole cache on this machine.
         relay     Download each pack once for a host or a zone.
         status    Show the nodes and the builds that they hold.
+        savings   Show what shared code saves each build, as measured.
         members   Show the cache's members, or add or remove some.
         await     Wait until a named build is seeded.
         vouch     Say that a running seeder has had its traffic.
@@ -143,6 +144,8 @@ final class Help {
                                code is shared where the classes are the same. May be repeated.
         --not-code PATH        A file or folder that is no part of the build, such as one of
                                compiled JSPs. Its code is not shared. May be repeated.
+        --controls PERCENT     The share of starts that take no shared code, for 'fleetwarm savings'
+                               to compare with. Default: a few, in a build of 100 instances or more.
         --metrics HOST:PORT    Offer the statistics to Prometheus.
         --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
 
@@ -150,6 +153,7 @@ final class Help {
         --while COMMAND        This shell command, which sends the traffic, has ended with 0.
         --requests N           The service has counted so many requests, on the page of
         --counter URL[#NAME]   this URL, which is a number or has the Prometheus metric NAME.
+                               Also without --requests, it gives 'savings' its unit of work.
         --batch                The program has exited with 0.
       These tell the seeder from others:
         --run ID               From earlier ones of its name, for 'await --run'.

@@ -9,7 +9,8 @@ import fleetwarm.codec.ByteWriter;
  *
  * @param id drawn by the instance
  * @param kind equal among instances that have the same cohort and unit of work
- * @param lostMs the CPU time that its start took beyond what that work takes once settled
+ * @param lostMs the CPU time that its start took beyond what that work takes once settled. A boot
+ *     that writes much can make it negative, but does the same to the controls'.
  */
 public record Measurement(long id, Group group, long kind, long ageMs, long lostMs, Window window) {
   private static final long SHORTEST_WINDOW_MS = 5_000;
@@ -34,7 +35,7 @@ public record Measurement(long id, Group group, long kind, long ageMs, long lost
 
   /** How long after a measurement at this age the next one comes. */
   public static long gapMsAt(long ageMs) {
-    return Math.min(Math.max(ageMs / 2, SHORTEST_WINDOW_MS), LONGEST_WINDOW_MS);
+    return Math.min(Math.max(ageMs / 4, SHORTEST_WINDOW_MS), LONGEST_WINDOW_MS);
   }
 
   static Measurement read(ByteReader in) {
@@ -44,12 +45,12 @@ public record Measurement(long id, Group group, long kind, long ageMs, long lost
         groups[in.below(groups.length)],
         in.unsigned(),
         in.natural(),
-        in.natural(),
+        in.signed(),
         new Window(in.natural(), in.natural(), in.natural(), Fields.readFlag(in)));
   }
 
   void write(ByteWriter out) {
-    out.unsigned(id).unsigned(group.ordinal()).unsigned(kind).unsigned(ageMs).unsigned(lostMs);
+    out.unsigned(id).unsigned(group.ordinal()).unsigned(kind).unsigned(ageMs).signed(lostMs);
     out.unsigned(window.lengthMs).unsigned(window.cpuMs).unsigned(window.work);
     Fields.writeFlag(out, window.isSettled);
   }

@@ -22,14 +22,16 @@ final class Comeback {
 
   private final Instance instance;
   private final Monitor monitor;
+  private final Measuring measuring;
   private final OverheadLimit limit;
   private final NativeMemory memory = new NativeMemory();
   private @Nullable ClientTransport started;
   private boolean mayHaveCode;
 
-  Comeback(Instance instance, Monitor monitor) {
+  Comeback(Instance instance, Monitor monitor, Measuring measuring) {
     this.instance = instance;
     this.monitor = monitor;
+    this.measuring = measuring;
     limit = instance.room.limit();
   }
 
@@ -43,6 +45,7 @@ final class Comeback {
       if (mayHaveCode && !instance.exiting) {
         dropCode();
       }
+      measuring.close();
     }
   }
 
@@ -107,7 +110,7 @@ final class Comeback {
     Work work = new Work(instance, options, build, transport, memory, volunteer);
     started = transport;
     mayHaveCode = !options.seed;
-    work.run(monitor, limit);
+    work.run(monitor, measuring, limit);
   }
 
   private void dropCode() {

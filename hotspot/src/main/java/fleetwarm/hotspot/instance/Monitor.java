@@ -81,7 +81,9 @@ final class Monitor {
   }
 
   private static boolean rejectsAll(Map<String, Number> statistics) {
-    return statistics.getOrDefault("rejected", 0).longValue() > 0 && installsIn(statistics) == 0;
+    return statistics.getOrDefault("rejected", 0).longValue() > 0
+        && installsIn(statistics) == 0
+        && statistics.getOrDefault("control", 0).longValue() == 0;
   }
 
   void sample(Source source) {

@@ -5,6 +5,7 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.FileNames;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.measure.Lottery;
 import fleetwarm.hotspot.wire.Alias;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.protocol.Traits;
@@ -32,6 +33,7 @@ final class Options {
   volatile boolean seed;
 
   boolean autoSeed;
+  int controlPercent = Lottery.BY_SIZE;
   @Nullable File statsFile;
   @Nullable Address metrics;
 
@@ -75,6 +77,7 @@ final class Options {
         case "--code" -> files.code().add(path(option, arguments.value()));
         case "--plugin-path" -> files.plugins().add(path(option, arguments.value()));
         case "--not-code" -> files.notCode().add(path(option, arguments.value()));
+        case "--controls" -> controlPercent = percent(arguments.value());
         case "--metrics" -> metrics = address(arguments.value());
         case "--stats" -> statsFile = new File(arguments.value());
         case "--name" -> cache.setName(arguments.value());
@@ -137,6 +140,18 @@ final class Options {
     File file = FileNames.of(text);
     unusablePath = file != null ? unusablePath : text;
     return file != null ? file : new File(text);
+  }
+
+  private static int percent(String text) throws UsageException {
+    try {
+      int percent = Integer.parseInt(text);
+      if (percent >= 0 && percent <= 100) {
+        return percent;
+      }
+    } catch (NumberFormatException e) {
+      // As for one that is out of range.
+    }
+    throw new UsageException("--controls needs a whole number from 0 to 100, not '" + text + "'");
   }
 
   private static Address address(String text) throws UsageException {

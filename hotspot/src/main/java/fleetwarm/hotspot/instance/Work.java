@@ -11,6 +11,7 @@ import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.Holds;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Run;
 import fleetwarm.sharing.ClientTransport;
 import fleetwarm.sharing.Division;
@@ -35,6 +36,7 @@ final class Work implements Monitor.Source {
   private final boolean seeds;
   private final @Nullable Volunteer volunteer;
   private boolean hasSatOut;
+  private boolean isControl;
 
   Work(
       Instance instance,
@@ -73,12 +75,13 @@ final class Work implements Monitor.Source {
         standing);
   }
 
-  void run(Monitor monitor, OverheadLimit limit) throws InterruptedException {
+  void run(Monitor monitor, Measuring measuring, OverheadLimit limit) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     MemoryGuard guard = seeds ? new MemoryGuard(role, standing) : null;
     try {
       while (goesOn() && !transport.isRevoked()) {
         long pauseNs = role.work(System.nanoTime());
+        measure(measuring);
         if (guard != null) {
           guard.work(System.nanoTime());
         }
@@ -86,7 +89,7 @@ final class Work implements Monitor.Source {
         monitor.work(this, System.nanoTime());
         if (volunteer != null && seeds) {
           volunteer.follow(role, standing, System.nanoTime());
-        } else if (volunteer != null && instance.drains) {
+        } else if (volunteer != null && (instance.drains || isControl)) {
           volunteer.close();
         } else if (volunteer != null) {
           volunteer.watch(role.sharing(), System.nanoTime());
@@ -120,6 +123,16 @@ final class Work implements Monitor.Source {
         }
       }
       monitor.sample(this);
+    }
+  }
+
+  private void measure(Measuring measuring) {
+    measuring.see(role.sharing().crowd());
+    if (!isControl && measuring.isControl() && role instanceof Receiver receiver) {
+      isControl = true;
+      receiver.takeNoMore();
+      instance.log.println(
+          "fleetwarm: this instance was drawn as a control, and takes no shared code. See 'fleetwarm savings', or give --controls 0.");
     }
   }
 
@@ -161,10 +174,14 @@ final class Work implements Monitor.Source {
   public void addStatistics(Map<String, Number> statistics) {
     role.sharing().addStatistics(statistics);
     role.addStatistics(statistics);
+    statistics.put("control", isControl ? 1 : 0);
   }
 
   @Override
   public String whyCold(Map<String, Number> statistics) {
+    if (isControl) {
+      return Census.CONTROL;
+    }
     return seeds
         ? standing.inCensus()
         : Monitor.whyCold(statistics, volunteer != null && volunteer.lacksRoom());

@@ -83,6 +83,8 @@ public class CommonSymbols {
   public static final String COMPILE_BROKER_SHOULD_BLOCK = "_ZN13CompileBroker13_should_blockE";
   public static final String COMPILE_BROKER_SHOULD_COMPILE_NEW_JOBS =
       "_ZN13CompileBroker24_should_compile_new_jobsE";
+  public static final String COMPILE_BROKER_TOTAL_COMPILATION_TICKS =
+      "_ZN13CompileBroker23total_compilation_ticksEv";
   public static final String COMPILE_LOCK = "Compile_lock";
   public static final String COMPILE_QUEUE_REMOVE_AND_MARK_STALE =
       "_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask";

@@ -31,11 +31,8 @@ final class Witness {
     this.sharing = sharing;
     List<String> command = new ArrayList<>();
     if (evidence.requests() > 0) {
-      command.addAll(java);
-      // Its standard output is for its status alone.
-      command.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
-      command.add(RequestCounter.class.getName());
-      command.addAll(List.of(evidence.counter(), "" + evidence.requests(), "" + Linux.pid()));
+      command.addAll(RequestCounter.command(java, evidence.counter()));
+      command.addAll(List.of("" + evidence.requests(), "" + Linux.pid()));
     } else if (!evidence.command().isEmpty()) {
       command.addAll(evidence.shell());
     }

@@ -37,7 +37,7 @@ public final class Child implements Runnable {
   private static final int PIPE2 = 293;
   private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int CLOSE_ON_EXEC_AND_NEVER_BLOCK = 0x80800;
-  private static final int STATUS_CHARS = 4;
+  private static final int LINE_CHARS = 24;
   private static final int NO_PIPE = -1;
 
   /** In place of a {@link #status}. */
@@ -62,8 +62,8 @@ public final class Child implements Runnable {
 
   /**
    * A child that has our standard error, and leads a process group of its own. Its standard output
-   * is only for its status, as a line of digits: the kernel keeps none if we ignore SIGCHLD. Its
-   * standard input ends when this process does.
+   * is only for a line of digits, such as its status: the kernel keeps none if we ignore SIGCHLD.
+   * Its standard input ends when this process does.
    */
   public static Child beside(List<String> command, List<String> without) throws IOException {
     return new Child(command, variables(Map.of(), without), /* isBeside= */ true);
@@ -178,14 +178,24 @@ public final class Child implements Runnable {
     return ended == 0 ? RUNNING : toldStatusOr(ended < 0 ? UNKNOWN : status);
   }
 
-  private int toldStatusOr(int otherwise) {
-    long at = Raw.allocate(STATUS_CHARS);
-    long length = Math.max(0, Linux.call(READ, output, at, STATUS_CHARS));
+  /** Waits for the end of a child that runs {@link #beside} us, and gives what it has printed. */
+  public String awaitLine() {
+    run();
+    return takeLine();
+  }
+
+  private String takeLine() {
+    long at = Raw.allocate(LINE_CHARS);
+    long length = Math.max(0, Linux.call(READ, output, at, LINE_CHARS));
     String told = new String(Raw.bytes(at, (int) length), ISO_8859_1);
     Raw.UNSAFE.freeMemory(at);
     closePipes();
+    return told.strip();
+  }
+
+  private int toldStatusOr(int otherwise) {
     try {
-      return Integer.parseInt(told.strip());
+      return Integer.parseInt(takeLine());
     } catch (NumberFormatException toldNone) {
       return otherwise;
     }

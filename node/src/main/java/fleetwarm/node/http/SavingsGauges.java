@@ -26,7 +26,7 @@ final class SavingsGauges {
     instances = make(maker, "measured_instances", "Instances that report their speed.", "group");
     speed = make(maker, "speed_ratio", "Warm instances' speed, of the controls'.", "bound");
     start = make(maker, "start_saved_seconds", "CPU time that a warm start saves.", "bound");
-    parts = make(maker, "saved_cores", "The parts of net_saved_cores.", "by");
+    parts = make(maker, "saved_cores", "The parts of net_saved_cores.", "part");
     net = make(maker, "net_saved_cores", "Cores that shared code saves in all.", "bound");
     slow = maker.gauge("build_slow", "1 if it is surely slower than plain.", "service", "build");
   }

@@ -32,7 +32,7 @@ final class Balance {
     double warmCores = warm * sample(Group.WARM, Balance::cores).mean();
     double seederS = sample(Group.SEEDER, each -> each.lostMs() / 1e3).median();
     double plainS = sample(Group.CONTROL, each -> each.lostMs() / 1e3).mean();
-    double seederCores = seeders == 0 ? 0 : seeders * (seederS - plainS) / ageS;
+    double seederCores = seeders * Math.max(0, seederS - plainS) / ageS;
     Estimate speed = verdict.speed();
     Estimate start = verdict.startSeconds();
     return new Savings.Figures(

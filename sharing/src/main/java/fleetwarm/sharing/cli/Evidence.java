@@ -91,9 +91,11 @@ public final class Evidence {
 
   public void checkForJava() throws UsageException {
     check(/* endsByItself= */ false);
-    if (counter.isEmpty() != (requests == 0)) {
-      throw new UsageException("--requests N and --counter URL go together");
-    } else if (requests > 0 && !counter.startsWith("http://") && !counter.startsWith("https://")) {
+    if (counter.isEmpty() && requests > 0) {
+      throw new UsageException("--requests N needs --counter URL");
+    } else if (!counter.isEmpty()
+        && !counter.startsWith("http://")
+        && !counter.startsWith("https://")) {
       throw new UsageException("--counter needs a URL that starts with http:// or https://");
     }
   }

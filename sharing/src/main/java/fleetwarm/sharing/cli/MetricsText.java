@@ -18,6 +18,7 @@ public final class MetricsText {
           "warm",
           "running_shared",
           "running_local",
+          "control",
           "revoked",
           "other_release",
           "publishes_queued",

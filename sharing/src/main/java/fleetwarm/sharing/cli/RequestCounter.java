@@ -8,13 +8,14 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads a service's own count of its requests, until that is high enough. It is a child of the
- * seeder, which keeps HTTP and TLS out of the service's JVM.
+ * Reads a service's own count of its requests, once or until that is high enough. It is a child of
+ * the instance, which keeps HTTP and TLS out of the service's JVM.
  */
 public final class RequestCounter {
   private static final int POLL_MS = 1_000;
@@ -45,11 +46,33 @@ public final class RequestCounter {
     labels = labelsIn(wanted.group(2));
   }
 
+  /** Completes a command that runs a class of ours but for its name. */
+  public static List<String> command(List<String> java, String counter) {
+    List<String> command = new ArrayList<>(java);
+    // Its standard output is for its one number alone.
+    command.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
+    command.addAll(List.of(RequestCounter.class.getName(), counter));
+    return command;
+  }
+
+  /** Takes the counter. If nothing follows, it prints the count, or nothing if there is none. */
+  public static void main(String[] words) throws InterruptedException {
+    if (words.length > 1) {
+      awaitAndExit(words);
+    }
+    try {
+      RequestCounter counter = new RequestCounter(words[0]);
+      System.out.println((long) counter.countIn(counter.fetch()));
+    } catch (IOException | IllegalArgumentException noCount) {
+      System.exit(1);
+    }
+  }
+
   /**
    * Takes the counter, the count and the seeder's pid. Its status is 0 at that count, and 1 if it
    * is orphaned. It prints the status too, for a seeder that ignores SIGCHLD.
    */
-  public static void main(String[] words) throws InterruptedException {
+  private static void awaitAndExit(String[] words) throws InterruptedException {
     int status;
     try {
       RequestCounter counter = new RequestCounter(words[0]);

@@ -14,8 +14,8 @@ class EvidenceTest {
     "--while=true;--batch, only one",
     "--requests=0, above 0",
     "--requests=many, above 0",
-    "--requests=5, go together",
-    "--counter=http://a, go together",
+    "--requests=5, needs --counter",
+    "--counter=a:80, starts with http",
     "--requests=5;--counter=a:80, starts with http",
     "--run=a b, no space",
   })

@@ -1,0 +1,102 @@
+"""Seven warm instances and seven controls. The warm ones do four times the work for a request, as slow code would."""
+
+import json
+import signal
+import sys
+
+import fleet
+from fleet import Fleet, broken, until
+
+# It answers 100 requests a second, and each takes so much of its thread's CPU time, however busy the machine is.
+fleet.SERVICE = """
+public class Mart {
+  %s
+  static volatile long served;
+  static void tellCount(int port) {
+    try (var server = new java.net.ServerSocket(port, 9, java.net.InetAddress.getLoopbackAddress())) {
+      while (true) try (var caller = server.accept()) {
+        caller.getInputStream().read(new byte[4096]);
+        caller.getOutputStream().write(("HTTP/1.0 200 OK\\r\\n\\r\\n" + served).getBytes());
+      }
+    } catch (java.io.IOException e) { e.printStackTrace(); }
+  }
+  public static void main(String[] a) throws Exception {
+    int port = Integer.getInteger("port", 0);
+    if (port != 0) new Thread(() -> tellCount(port)).start();
+    var threads = java.lang.management.ManagementFactory.getThreadMXBean();
+    var answers = new java.io.FileOutputStream("/dev/null");
+    long costNs = Long.getLong("cost", 500_000);
+    long buys = buy(), begun = System.nanoTime();
+    for (;; Thread.sleep(100)) {
+      for (; served < (System.nanoTime() - begun) / 10_000_000; served++) {
+        for (long end = threads.getCurrentThreadCpuTime() + costNs; threads.getCurrentThreadCpuTime() < end; ) {
+          if (buy() != buys) System.out.println("WRONG ANSWER");
+        }
+        if (port == 0) answers.write(new byte[50]);
+      }
+    }
+  }
+}
+"""
+f = Fleet(sys.argv[1])
+r = f.rig
+WARM, CONTROLS = ([f"{group}{i}" for i in range(7)] for group in ("warm", "control"))
+counter = int(r.addresses[-1].split(":")[1]) + 1
+
+
+def savings():
+    code, said = r.run("savings", "mart-1", "--json")
+    return json.loads(said)["builds"][0] if code == 0 else broken(said)
+
+
+def metric(node, name, label=""):
+    lines = r.get(node, "/metrics")[1].splitlines()
+    values = [
+        line.split()[-1] for line in lines if line.startswith(f"fleetwarm_node_build_{name}{{") and f'{label}"' in line
+    ]
+    return float(values[0]) if values else None
+
+
+def is_slow(node):
+    return metric(node, "slow") == 1 and 0.2 < (metric(node, "speed_ratio", "estimate") or 0) < 0.45
+
+
+r.up()
+f.start("seeder", "--auto-seed", "--name", "mart-1")
+f.is_done("seeder") or broken("nothing was seeded")
+f.stop("seeder")
+f.expect("a build with no reports is unknown", savings()["verdict"] == "unknown")
+
+r.stop(2, signal.SIGKILL)
+for name in WARM:
+    f.start(name, "--name", "mart-1", "--controls", "0", jvm=("-Dcost=2000000",))
+for name in CONTROLS:
+    f.start(name, "--name", "mart-1", "--auto-seed", "--controls", "100")
+f.start(
+    "counted",
+    "--name",
+    "mart-1",
+    "--controls",
+    "0",
+    "--counter",
+    f"http://127.0.0.1:{counter}/",
+    jvm=(f"-Dport={counter}",),
+)
+until(lambda: metric(0, "measured_instances", "warm"), 600, 1) or broken("no instance reports")
+r.start(2)
+f.expect("a slow build is found, at about a quarter of the speed", until(lambda: is_slow(0), 600, 1), savings())
+f.expect("the command says so too", "mart-1): slow" in r.run("savings")[1])
+f.expect("it costs cores", savings()["figures"]["steady_cores"] < 0)
+
+f.expect("a restarted node finds the same", until(lambda: is_slow(2), 600, 1))
+f.expect(
+    "and hears of all, also of one that only counts its requests",
+    until(lambda: [metric(2, "measured_instances", group) for group in ("warm", "control")] == [8, 7], 600, 1),
+)
+f.expect("status counts the controls", "7  a control" in r.run("status")[1])
+for name in WARM:
+    f.expect(f"{name} ran shared code", f.installs(name, "buy") > 0)
+for name in CONTROLS:
+    statistics = f.stop(name)
+    f.expect(f"{name} is a control, and not warm", (statistics["control"], statistics["warm"]) == (1, 0))
+f.finish()

@@ -1,0 +1,59 @@
+package fleetwarm.hotspot.instance;
+
+import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.measure.Lottery;
+import fleetwarm.hotspot.measure.Reporter;
+import fleetwarm.hotspot.measure.WorkCount;
+import fleetwarm.protocol.Measurement.Group;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws the instance's lot, and starts its {@link Reporter} once its build is measured. It outlasts
+ * each {@link Work}, so a control stays one. For the gate's thread.
+ */
+final class Measuring {
+  private final Instance instance;
+  private final Options options;
+  private final Fingerprint build;
+  private final Lottery lottery;
+  private @Nullable Reporter reporter;
+
+  Measuring(Instance instance, Options options, Fingerprint build) {
+    this.instance = instance;
+    this.options = options;
+    this.build = build;
+    lottery = new Lottery(options.controlPercent, new Random().nextDouble());
+  }
+
+  /** Takes about how many instances the build has, or 0 while the cache is not heard. */
+  void see(int crowd) {
+    lottery.see(crowd);
+    if (lottery.isMeasured()) {
+      Reporter running = reporter != null ? reporter : start();
+      running.reportAs(options.seed ? Group.SEEDER : isControl() ? Group.CONTROL : Group.WARM);
+    }
+  }
+
+  boolean isControl() {
+    return lottery.isControl() && !options.seed;
+  }
+
+  private Reporter start() {
+    WorkCount work = new WorkCount(instance.java(), options.evidence.counter());
+    Reporter made = new Reporter(options.configFor(build), work, instance.startNs, instance.log);
+    reporter = made;
+    try {
+      instance.threads.newThread("measure", made).start();
+    } catch (OutOfMemoryError noThread) {
+      // The others' reports will do.
+    }
+    return made;
+  }
+
+  void close() {
+    if (reporter != null) {
+      reporter.close();
+    }
+  }
+}

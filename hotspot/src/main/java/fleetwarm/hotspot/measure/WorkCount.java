@@ -1,0 +1,52 @@
+package fleetwarm.hotspot.measure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.hotspot.wire.Child;
+import fleetwarm.sharing.cli.CannotSeed;
+import fleetwarm.sharing.cli.RequestCounter;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/**
+ * How much work the service has done: its own count of requests, or else the bytes that it has
+ * written to sockets, pipes and files. The kernel leaves the agent's {@code sendto} out of those.
+ */
+public final class WorkCount {
+  private static final String WRITTEN = "wchar: ";
+
+  private final List<String> java;
+  private final String counter;
+
+  /** Takes a command that runs a class of ours but for its name, and {@code --counter} or "". */
+  public WorkCount(List<String> java, String counter) {
+    this.java = java;
+    this.counter = counter;
+  }
+
+  boolean isOfRequests() {
+    return !counter.isEmpty();
+  }
+
+  long read() throws IOException {
+    try {
+      return Long.parseLong(isOfRequests() ? requests() : bytesWritten());
+    } catch (NumberFormatException e) {
+      throw new IOException("--counter gives no count", e);
+    }
+  }
+
+  private String requests() throws IOException {
+    return Child.beside(RequestCounter.command(java, counter), CannotSeed.VARIABLES).awaitLine();
+  }
+
+  private static String bytesWritten() throws IOException {
+    try (InputStream in = new FileInputStream("/proc/self/io")) {
+      String counts = new String(in.readAllBytes(), UTF_8);
+      int at = counts.indexOf(WRITTEN) + WRITTEN.length();
+      return counts.substring(at, counts.indexOf('\n', at));
+    }
+  }
+}
