@@ -9,4 +9,4 @@
 **Fix.** Requests now name a revision, and those without one get only the oldest kinds; see [the design](../service-keys.md#versions).
 The price is that the `await` of e0f0cbc and ad5bf258 learns of a seeder that cannot seed only by its timeout.
 
-**Test.** `faults/keys/old-tools-see-upgraded-cache-as-down`.
+**Since then.** Nodes refuse clients of ad5bf258 and earlier, and the case went with that.

@@ -10,4 +10,4 @@
 
 **Cost.** `revoke` waits up to 4 s after an instance has ended. `status` still leaves such old instances out.
 
-**Test.** `faults/cluster/revoke-passes-while-an-old-instance-keeps-the-code`.
+**Since then.** Nodes refuse clients of ad5bf258 and earlier, and the case went with that.

@@ -30,9 +30,10 @@ for change in ("add", r.addresses[3]), ("remove", r.addresses[0]):
     code, said = r.run("members", *change)
     expect("then it is made:", code == 0, said)
 expect("nothing is lost", r.names().get("v1") == saved)
-expect("an old instance takes code", until(lambda: r.instance(1, launcher=old)["entries_received"], 120))
-code, said = r.seed(2, "v2", launcher=old)
-expect("an old seeder saves, as its list has a majority", code == 0 and r.names().get("v2"), said)
+expect("an instance takes code", r.seed(2, "v2")[0] == 0 and until(lambda: r.instance(2)["entries_received"], 120))
+turned_away = r.instance(1, launcher=old)
+expect("an old one runs cold", turned_away["exit"] == 0 and not turned_away["entries_received"])
+expect("and is told why", "too old for the nodes" in turned_away["said"], turned_away["said"])
 
 r.stop(1)
 r.addresses.pop()

@@ -27,11 +27,6 @@ public sealed interface Answer
         NodeStatus {
   void write(ByteWriter out);
 
-  /** The same without whatever a client of the protocol's first revision could not read. */
-  default Answer forFirstRevision() {
-    return this;
-  }
-
   /** Reads a whole answer, or throws {@link MalformedException}. */
   static Answer decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
@@ -175,13 +170,6 @@ public sealed interface Answer
       boolean isRevoked = in.remaining() > 0 && Fields.readFlag(in);
       long purges = in.remaining() > 0 ? in.natural() : 0;
       return new Segments(position, reportOneIn, crowd, nonces, isPartial, isRevoked, purges);
-    }
-
-    @Override
-    public Answer forFirstRevision() {
-      return isRevoked
-          ? new Refused(Reason.NOT_READY, "the build's code is revoked")
-          : new Segments(position, reportOneIn, crowd, nonces);
     }
 
     @Override

@@ -26,7 +26,6 @@ public final class Incoming {
   private static final int FIRST_REVISION_WITH_PURGES = 2;
 
   private final Sealer sealer;
-  private final int key;
   private final byte[] body;
   private final Request request;
   private final Scope scope;
@@ -48,7 +47,7 @@ public final class Incoming {
     String service = serviceOf(body);
     byte[] frame = service.isEmpty() ? body : Arrays.copyOf(body, body.length - service.length());
     Sealer opener = service.isEmpty() ? sealer : sealer.ofService(service);
-    key = opener.keyOf(frame);
+    int key = opener.keyOf(frame);
     ByteReader in = new ByteReader(Conversation.CACHE.openQuestion(opener, frame));
     if (!service.isEmpty()) {
       sealer.remember(service, opener);
@@ -131,24 +130,15 @@ public final class Incoming {
     return request;
   }
 
-  /**
-   * The number of the key under which segments must be sealed for this client: {@link
-   * SealedSegment#PACK_KEY}, unless it is of the first revision.
-   */
-  public int key() {
-    return isOfFirstRevision() ? key : SealedSegment.PACK_KEY;
-  }
-
-  private boolean isOfFirstRevision() {
-    return Sealer.revision(body) == 0 && scope.service().isEmpty();
+  /** Whether the client is of ad5bf258 or earlier. A node must refuse it. */
+  public boolean isTooOld() {
+    return Sealer.revision(body) == 0;
   }
 
   /** The answer without what the client's release could not read. */
   private Answer readable(Answer answer) {
     if (Sealer.revision(body) >= FIRST_REVISION_WITH_PURGES) {
       return answer;
-    } else if (isOfFirstRevision()) {
-      return answer.forFirstRevision();
     } else if (answer instanceof NodeStatus status
         && Sealer.revision(body) < FIRST_REVISION_WITH_GAPS) {
       return status.withoutGap();
@@ -162,8 +152,7 @@ public final class Incoming {
     if (sender != null && Sealer.revision(body) >= FIRST_REVISION_WITH_SENDERS) {
       sender.get().write(out.u8(SENDER_FOLLOWS));
     }
-    if (!isOfFirstRevision()
-        && request instanceof Request.Follow follow
+    if (request instanceof Request.Follow follow
         && answer instanceof Answer.Segments head
         && !head.nonces().isEmpty()) {
       out.u8(PACK_KEY_FOLLOWS).raw(SealedSegment.packKey(sealer, follow.fingerprint()));

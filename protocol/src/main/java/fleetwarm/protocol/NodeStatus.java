@@ -154,11 +154,6 @@ public record NodeStatus(
     return statuses.stream().filter(counts).map(NodeStatus::member).distinct().count();
   }
 
-  @Override
-  public NodeStatus forFirstRevision() {
-    return with(OldestNotes.of(builds)).withoutGap();
-  }
-
   static NodeStatus read(ByteReader in) {
     Member member = Member.read(in);
     boolean ready = Fields.readFlag(in);

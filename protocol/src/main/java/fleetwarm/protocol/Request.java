@@ -36,8 +36,6 @@ public sealed interface Request {
           case Status.KIND -> new Status();
           case StatusPage.KIND -> new StatusPage(Fields.readFlag(in) ? Hash.read(in) : null);
           case Retire.KIND -> Retire.read(in);
-          case Retire.UNSAFE_KIND ->
-              throw new MalformedException("this retire is of an earlier release; use the nodes'");
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
           case ListConfirmations.KIND -> new ListConfirmations(Hash.read(in));
@@ -383,9 +381,6 @@ public sealed interface Request {
       boolean isPurge)
       implements OfBuild {
     static final int KIND = 12;
-
-    /** It raised the epoch of whichever node heard it. */
-    private static final int UNSAFE_KIND = 9;
 
     /** The order is part of the format. */
     public enum Step {

@@ -7,8 +7,6 @@ import fleetwarm.codec.ByteWriter;
  * has a <em>pack key</em> for that, which a follower learns from the node's answer.
  */
 public final class SealedSegment {
-  /** Stands for the pack key where a key's number is asked for. */
-  public static final int PACK_KEY = -1;
 
   private final long chain;
   private final byte[] frame;
@@ -34,13 +32,6 @@ public final class SealedSegment {
       }
     }
     return Hash.of(key).bytes(); // The sum itself would show one key's share to the other's holder.
-  }
-
-  /** A build's frame under one of the node's keys, for a follower that knows no pack keys. */
-  public static byte[] reseal(Sealer sealer, Hash fingerprint, byte[] frame, int key) {
-    byte[] context = {Conversation.SEGMENT};
-    return sealer.sealByDigest(
-        key, Sealer.ofPack(packKey(sealer, fingerprint)).open(context, frame));
   }
 
   /** See {@link Segment#chain}. */

@@ -111,10 +111,6 @@ class SealerTest {
 
     byte[] nonce = ((Answer.Segments) request.openAnswer(frames.get(0))).nonces().get(0);
     assertThat(request.openSegment(nonce, frames.get(1)).chain()).isEqualTo(segment.chain());
-    byte[] copy = SealedSegment.reseal(node, Samples.BUILD, frames.get(1), 1);
-    assertThat(sealer.open(new byte[] {Conversation.SEGMENT}, copy))
-        .as("what an instance of 0.1.0 reads")
-        .isEqualTo(segment.encoded());
     writer.add(samples.entry("g", "2"), samples.chunks::get);
     byte[] unannounced = new SealedSegment(node, writer.flush().get(0)).frame();
     assertThatThrownBy(() -> request.openSegment(nonce, unannounced))

@@ -58,11 +58,6 @@ final class ClientReply implements Reply {
   }
 
   @Override
-  public int key() {
-    return incoming.key();
-  }
-
-  @Override
   public Scope scope() {
     return incoming.scope();
   }

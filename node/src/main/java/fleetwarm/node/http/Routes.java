@@ -24,6 +24,10 @@ import java.util.function.Supplier;
 
 /** Opens each request, and takes it to the service or the replica. */
 final class Routes {
+  private static final Answer TOO_OLD =
+      new Answer.Refused(
+          Answer.Reason.INVALID, "this client's release is too old for the nodes; upgrade it");
+
   private static final Answer OUT_OF_SCOPE =
       new Answer.Refused(
           Answer.Reason.INVALID, "the build and the key are not of the same service");
@@ -151,7 +155,9 @@ final class Routes {
     Incoming incoming = new Incoming(shop.sealer(), body).answeredBy(sender);
     responder.noteKey(body);
     ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
-    if (incoming.isInScope()) {
+    if (incoming.isTooOld()) {
+      reply.answer(TOO_OLD);
+    } else if (incoming.isInScope()) {
       reply.ask(service);
     } else {
       reply.answer(OUT_OF_SCOPE);

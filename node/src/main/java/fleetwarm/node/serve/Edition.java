@@ -4,7 +4,6 @@ import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Cursor;
-import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
@@ -58,10 +57,10 @@ final class Edition {
 
   private final Workshop shop;
   private final Scribe scribe;
-  private final SegmentFiles files;
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
   private final AtomicInteger downloads = new AtomicInteger();
   private volatile long awaitedUntilMs = Long.MIN_VALUE;
+  private volatile @Nullable SegmentFile file;
   private @Nullable Errand errand;
   private int segments;
   private long bytes;
@@ -88,7 +87,6 @@ final class Edition {
     this.build = build;
     this.from = from;
     scribe = new Scribe(shop, build);
-    files = new SegmentFiles(shop, build, this::dropDamaged);
     state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
   }
 
@@ -137,7 +135,7 @@ final class Edition {
     try {
       for (Segment segment : slice) {
         SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
-        files.append(sealed);
+        openFile().append(sealed.frame());
         lengthAtChain.put(sealed.chain(), ++segments);
         bytes += sealed.bytes();
       }
@@ -148,17 +146,17 @@ final class Edition {
     }
   }
 
-  /** See {@link SegmentFiles#copy}. A frame that does not open has been damaged on the disk. */
-  Progress copy(int key, State upTo, boolean isPack) {
-    try {
-      return files.copy(key, upTo.segments(), isPack);
-    } catch (IOException | SealException e) {
-      fail(e);
-      return Progress.STUCK;
+  /** An edition with no segment needs no file. */
+  private SegmentFile openFile() throws IOException {
+    SegmentFile open = file;
+    if (open == null) {
+      open = new SegmentFile(shop.room().spool, this::dropDamaged);
+      file = open;
     }
+    return open;
   }
 
-  private void fail(Exception cause) {
+  private void fail(IOException cause) {
     shop.log().warn("cannot write a pack: {}", cause.toString());
     if (!(cause instanceof Spool.OutOfFiles)) {
       shop.room().spool.noteFailure();
@@ -189,9 +187,10 @@ final class Edition {
     return Math.min(lengthAtChain.getOrDefault(chain, 0), at.segments());
   }
 
-  /** At least one segment of a state; null if the edition is closed, or not yet copied. */
-  @Nullable Stretch hold(int key, int first, int end) {
-    Stretch held = files.hold(key, first, end);
+  /** At least one segment of a state; null if the edition is closed. */
+  @Nullable Stretch hold(int first, int end) {
+    SegmentFile open = file;
+    Stretch held = open == null ? null : open.hold(first, end);
     if (held == null || held.length() < DOWNLOAD_BYTES) {
       return held;
     }
@@ -217,7 +216,7 @@ final class Edition {
 
   /** An estimate of the heap that its list of segments holds. */
   long heapBytes() {
-    return (long) HEAP_BYTES_PER_FRAME * state.segments() * files.count();
+    return (long) HEAP_BYTES_PER_FRAME * state.segments();
   }
 
   boolean isClosed() {
@@ -230,7 +229,10 @@ final class Edition {
       closed = true;
       errand = null;
       scribe.close();
-      files.close();
+      SegmentFile open = file;
+      if (open != null) {
+        open.release();
+      }
     }
   }
 }

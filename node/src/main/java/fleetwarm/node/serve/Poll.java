@@ -64,7 +64,7 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply, bool
       }
       return state.isWhole();
     }
-    Stretch stretch = edition.hold(reply.key(), first, end);
+    Stretch stretch = edition.hold(first, end);
     if (stretch != null) {
       byte[] position = end == state.segments() ? state.position() : Cursor.START.position();
       reply.sendOf(edition.build, head(position, crowd, stretch.nonces()), stretch);

@@ -8,8 +8,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The way back to a client. End it once, from any thread, by {@link #answer} or {@link #send}. */
 public interface Reply {
-  /** See {@link fleetwarm.protocol.Incoming#key}. */
-  int key();
 
   /** The builds that the client's key reaches. Its request is about no other. */
   Scope scope();

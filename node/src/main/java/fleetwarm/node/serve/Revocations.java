@@ -158,11 +158,6 @@ final class Revocations {
     }
 
     @Override
-    public int key() {
-      return reply.key();
-    }
-
-    @Override
     public Scope scope() {
       return reply.scope();
     }

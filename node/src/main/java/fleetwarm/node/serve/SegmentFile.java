@@ -10,14 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frames of one chain under one key. It is open until its maker and every download have
- * released it. Its maker appends, and any thread may read. The kernel sends the frames unseen, so
- * they are checked afterwards.
+ * The frames of one chain, under the build's pack key. It is open until its maker and every
+ * download have released it. Its maker appends, and any thread may read. The kernel sends the
+ * frames unseen, so they are checked afterwards.
  */
 final class SegmentFile {
   /** The JDK copies a write to a direct buffer of the same size, and keeps that for the thread. */
@@ -61,15 +60,6 @@ final class SegmentFile {
       nonces.add(Sealer.nonce(frame));
       starts.add(bytes);
     }
-  }
-
-  synchronized int segments() {
-    return nonces.size();
-  }
-
-  /** One frame. The maker must not have released the file. */
-  byte[] read(int segment) throws IOException {
-    return read(Objects.requireNonNull(stretch(segment, segment + 1)));
   }
 
   /** Checks one segment, and returns its size. */

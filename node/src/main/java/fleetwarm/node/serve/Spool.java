@@ -24,9 +24,7 @@ import org.jspecify.annotations.Nullable;
  * while it holds the lock, which all of the node's threads need.
  */
 public final class Spool implements AutoCloseable {
-  /**
-   * A build at its quota fits with a copy for old instances, while its next pack is being pressed.
-   */
+  /** A build at its quota fits with room to spare, while its next pack is being pressed. */
   private static final int BUILDS_OF_ROOM = 5;
 
   private static final long LEAST_LIMIT_BYTES = 1L << 30;

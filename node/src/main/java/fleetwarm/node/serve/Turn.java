@@ -78,7 +78,7 @@ final class Turn {
     // A reader from another node may only be ahead of the press here.
     boolean mayBeAhead = begun == null && poll.chain() != 0 && press.progressOf(pack) != null;
     int limit = shop.room().budgets.answerSegments();
-    return (!mayBeAhead && send(isStale ? poll.partial() : poll, pack, state, limit))
+    return (!mayBeAhead && (isStale ? poll.partial() : poll).send(pack, state, limit, crowd))
         || refuseIfStuck(poll, progress);
   }
 
@@ -116,22 +116,12 @@ final class Turn {
       return refuseIfStuck(poll, progress);
     }
     if (isDue || edition.read(poll.chain(), state) < state.segments()) {
-      return send(poll, edition, state, Integer.MAX_VALUE);
+      return poll.send(edition, state, Integer.MAX_VALUE, crowd);
     }
     if (progress == Progress.DONE) {
       idle.add(poll);
     }
     return refuseIfStuck(poll, progress);
-  }
-
-  private boolean send(Poll poll, Edition edition, Edition.State state, int limit) {
-    if (poll.send(edition, state, limit, crowd)) {
-      return true;
-    }
-    Progress copied = edition.copy(poll.reply().key(), state, poll.isBoot());
-    hasMore |= copied == Progress.MORE;
-    return poll.send(edition, state, limit, crowd)
-        || (!edition.isClosed() && refuseIfStuck(poll, copied));
   }
 
   /** The polls that are held only because the view has nothing for them. */

@@ -16,7 +16,6 @@ import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
-import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,7 +89,7 @@ class EditionsTest {
   void pack_downloadedForMinutesWhileNewerOnesCome_staysUntilItsReaderIsGone() {
     Edition first = installAPack();
     for (int minute = 0; minute < 6; minute++) {
-      Stretch download = first.hold(SealedSegment.PACK_KEY, 0, first.state().segments());
+      Stretch download = first.hold(0, first.state().segments());
       installAPack();
       nowMs += 61_000;
       editions.prune();

@@ -95,6 +95,6 @@ class HerdTest {
   private void boot(String cohort) {
     first.service.handle(
         new Request.Follow(Hash.of(new byte[1]), cohort, Cursor.START, 0),
-        new SimReply(0, (answer, none) -> answers.add(answer)));
+        new SimReply((answer, none) -> answers.add(answer)));
   }
 }

@@ -124,7 +124,7 @@ final class SimCanary {
 
   void sendToAll(Request request, Consumer<Answer> hear) {
     for (SimService to : services.get()) {
-      SimReply reply = new SimReply(0, (answer, none) -> hear.accept(answer));
+      SimReply reply = new SimReply((answer, none) -> hear.accept(answer));
       if (world.chance(0.9) || isCalm) {
         to.node.after(world.skewed(50), () -> to.service.handle(request, reply));
       }

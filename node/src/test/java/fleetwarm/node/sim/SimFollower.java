@@ -7,11 +7,11 @@ import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,7 +45,6 @@ final class SimFollower {
   private final World world;
   private final SimCanary canary;
   private final String cohort;
-  private final int key;
   private final Outgoing opener;
   private final SegmentReader reader = new SegmentReader(BUILD);
   private final Set<String> routines = new HashSet<>();
@@ -60,8 +58,10 @@ final class SimFollower {
     world = schedule.world;
     canary = schedule.canary;
     cohort = world.anyOf(SimCanary.COHORTS);
-    key = world.random.nextInt(SealedSegment.PACK_KEY, sealer.keys());
-    opener = new Outgoing(sealer, 0, new Request.Status());
+    // Simulated answers are not sealed, so one real exchange brings the pack key.
+    opener = new Outgoing(sealer, 0, new Request.Follow(BUILD, cohort, Cursor.START, 0));
+    Answer head = new Answer.Segments(position, 1, 1, List.of(new byte[Sealer.NONCE_BYTES]));
+    opener.openAnswer(new Incoming(sealer, opener.body()).answer(head));
   }
 
   void poll() {
@@ -88,7 +88,7 @@ final class SimFollower {
             new Cursor(reader.chain(), position),
             Heartbeat.waitMsAfter(emptyAnswers));
     SimReply[] reply = {null};
-    reply[0] = new SimReply(key, (answer, stretch) -> receive(asked, reply[0], answer, stretch));
+    reply[0] = new SimReply((answer, stretch) -> receive(asked, reply[0], answer, stretch));
     to.node.after(world.skewed(10), () -> to.service.handle(follow, reply[0]));
     long usualMs = Heartbeat.mostFor(follow) > 0 ? HELD_SILENCE_MS : SILENCE_MS;
     watch(reply[0], roughly(0.3) ? 1 + world.skewed(SILENCE_MS) : usualMs, 0);
@@ -116,7 +116,7 @@ final class SimFollower {
     if (!outcomes.isEmpty() && roughly(0.2)) {
       Request report = new Request.Report(BUILD, cohort, List.copyOf(outcomes));
       outcomes.clear();
-      to.node.after(0, () -> to.service.handle(report, new SimReply(key, (answer, none) -> {})));
+      to.node.after(0, () -> to.service.handle(report, new SimReply((answer, none) -> {})));
     }
   }
 
@@ -159,20 +159,9 @@ final class SimFollower {
     for (int i = 0; i < head.nonces().size() && i != breaksAt; i++) {
       byte[] frame = new byte[body.getInt(body.position())];
       body.get(frame);
-      take(asked, head, open(head.nonces().get(i), frame));
+      take(asked, head, opener.openSegment(head.nonces().get(i), frame));
     }
     return breaksAt < 0;
-  }
-
-  /** Simulated answers are not sealed, and so bring no pack key. */
-  private Segment open(byte[] nonce, byte[] frame) {
-    if (key == SealedSegment.PACK_KEY) {
-      check(Arrays.equals(nonce, Sealer.nonce(frame)), () -> "a segment was not announced");
-      byte[] copy = SealedSegment.reseal(schedule.sealer, BUILD, frame, 0);
-      return opener.openSegment(Sealer.nonce(copy), copy);
-    }
-    check(schedule.sealer.keyOf(frame) == key, () -> "a segment has another key");
-    return opener.openSegment(nonce, frame);
   }
 
   private void take(Asked asked, Answer.Segments head, Segment segment) {

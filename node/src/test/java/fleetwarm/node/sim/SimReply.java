@@ -16,18 +16,11 @@ final class SimReply implements Reply {
   boolean ended;
   int heartbeats;
 
-  private final int key;
   private final BiConsumer<Answer, Stretch> onEnd;
 
   /** The stretch is null unless there are segments. */
-  SimReply(int key, BiConsumer<Answer, Stretch> onEnd) {
-    this.key = key;
+  SimReply(BiConsumer<Answer, Stretch> onEnd) {
     this.onEnd = onEnd;
-  }
-
-  @Override
-  public int key() {
-    return key;
   }
 
   @Override
