@@ -1,4 +1,4 @@
-# shellcheck shell=sh
+# shellcheck shell=sh disable=SC2154
 # Writes and compiles the class Waves. Source it after common.sh.
 # For each line "WAVE CALLS" of its input, it calls that wave's methods, and for "gc" it collects its garbage.
 # Wave 0 has 3 methods, and waves 1 to 8 have 100 each. Each method has $loops loops.
