@@ -6,7 +6,7 @@
 
 **Cause.** The interpreter can only repeat the call once that object has been made, and the heap may have no room for it.
 
-**Fix.** After the failure, `install/RemovedObjects` gets 64 KB in the thread's own buffer, and has the VM make the objects there, as it does for a debugger. Nothing blocks in between, so no other thread can take the room. The interpreter then repeats the call.
+**Fix.** After the failure, `install/RemovedObjects` gets 64 KB in the thread's own buffer, and has the VM make the objects there, as it does for a debugger. Nothing blocks in between, so no other thread can take the room. The interpreter then repeats the call. The code is dropped too, as a trap in its handler would have done, since [a later failure may find no room](full-heap-drops-a-frame-with-a-removed-object.md).
 
 **What failed.**
 

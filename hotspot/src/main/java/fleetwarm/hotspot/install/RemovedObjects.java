@@ -65,11 +65,14 @@ final class RemovedObjects {
     Procedure p = vm.code;
     Label noRoom = p.label();
     findRoom(p, vm.thread, noRoom);
+    Word code = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), p.load(vm.a, -Long.BYTES));
     Word barrier = p.buffer(3 * Long.BYTES);
     p.store(barrier, 0, vm.thread); // Who asks,
     p.store(barrier, Long.BYTES, vm.thread); // about whose frame,
     p.store(barrier, 2 * Long.BYTES, Word.ONE); // and that the barrier is active.
     p.call(Libjvm.symbol(Unexported.ESCAPE_BARRIER_DEOPTIMIZE_OBJECTS), barrier, vm.thread, vm.a);
+    // The heap may soon be full, and the next failure in this code would then find no room.
+    Discards.makeNotEntrant(p, code);
     vm.clearException();
     vm.give(Word.ONE);
     p.mark(noRoom);
