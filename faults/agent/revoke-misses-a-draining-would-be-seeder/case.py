@@ -19,7 +19,7 @@ def is_right(*options):
     release = next(releases)
     name, till = f"till-{release}", [f"-XX:MaxInlineLevel={15 + release}", *TILL]
     r.run("java", "--seed", "--name", name, "--", *till, "1500")
-    child = r.spawn("instance", "java", *options, "--", *till, "100000", "slow")
+    child = r.spawn("instance", "java", "--name", name, *options, "--", *till, "100000", "slow")
 
     def has_code():
         """The traffic is too slow for its own C2."""

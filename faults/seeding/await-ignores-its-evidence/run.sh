@@ -18,6 +18,7 @@ passes() {
   gate "$1" 0 "is seeded.*$2" --name "$1" --timeout 5m
   kill -KILL $seeder
   wait $seeder
+  named="--name $1"
   warm Shop.price -cp "$1" Shop
   echo "Shop.price had cached code" >expected
   code_of Shop.price >got

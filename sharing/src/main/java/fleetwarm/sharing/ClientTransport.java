@@ -278,7 +278,7 @@ public final class ClientTransport implements Transport {
         warn(
             "starting cold, as the cache has no code for this build: "
                 + difference
-                + ". It needs a seeder with the same code, JDK and JVM options.");
+                + ". It needs a seeder with the same --name, code, JDK and JVM options.");
       }
     }
 

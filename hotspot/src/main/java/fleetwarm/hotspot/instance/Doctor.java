@@ -154,7 +154,9 @@ final class Doctor {
       lack += "; " + admin.compare(fingerprint, Traits.of(build.traits()));
     }
     if (!options.seed && !options.autoSeed) {
-      refuse(lack, "Give --auto-seed, or start a seeder with the same code, JDK and JVM options");
+      refuse(
+          lack,
+          "Give --auto-seed, or start a seeder with the same --name, code, JDK and JVM options");
     } else if (entries == 0) {
       note(lack);
     }
