@@ -5,7 +5,7 @@ import signal
 import sys
 
 import fleet
-from fleet import Fleet, broken, until
+from fleet import METHODS, Fleet, broken, until
 
 # It answers 100 requests a second, and each takes so much of its thread's CPU time, however busy the machine is.
 fleet.SERVICE = """
@@ -26,7 +26,9 @@ public class Mart {
     var threads = java.lang.management.ManagementFactory.getThreadMXBean();
     var answers = new java.io.FileOutputStream("/dev/null");
     long costNs = Long.getLong("cost", 500_000);
-    long buys = buy(), begun = System.nanoTime();
+    long buys = buy();
+    while (new java.io.File("traffic").length() == 0 && buy() == buys) Thread.sleep(100);
+    long begun = System.nanoTime();
     for (;; Thread.sleep(100)) {
       for (; served < (System.nanoTime() - begun) / 10_000_000; served++) {
         for (long end = threads.getCurrentThreadCpuTime() + costNs; threads.getCurrentThreadCpuTime() < end; ) {
@@ -62,12 +64,14 @@ def is_slow(node):
 
 
 r.up()
+f.send("buy")
 f.start("seeder", "--auto-seed", "--name", "mart-1")
 f.is_done("seeder") or broken("nothing was seeded")
 f.stop("seeder")
 f.expect("a build with no reports is unknown", savings()["verdict"] == "unknown")
 
 r.stop(2, signal.SIGKILL)
+f.send("")  # Or their own C2 would be there first.
 for name in WARM:
     f.start(name, "--name", "mart-1", "--controls", "0", jvm=("-Dcost=2000000",))
 for name in CONTROLS:
@@ -82,6 +86,8 @@ f.start(
     f"http://127.0.0.1:{counter}/",
     jvm=(f"-Dport={counter}",),
 )
+f.expect("the warm ones get code", until(lambda: all(f.installs(name, "buy") >= METHODS for name in WARM), 600))
+f.send("buy")
 until(lambda: metric(0, "measured_instances", "warm"), 600, 1) or broken("no instance reports")
 r.start(2)
 f.expect("a slow build is found, at about a quarter of the speed", until(lambda: is_slow(0), 600, 1), savings())
@@ -94,9 +100,9 @@ f.expect(
     until(lambda: [metric(2, "measured_instances", group) for group in ("warm", "control")] == [8, 7], 600, 1),
 )
 f.expect("status counts the controls", "7  a control" in r.run("status")[1])
-for name in WARM:
-    f.expect(f"{name} ran shared code", f.installs(name, "buy") > 0)
 for name in CONTROLS:
     statistics = f.stop(name)
-    f.expect(f"{name} is a control, and not warm", (statistics["control"], statistics["warm"]) == (1, 0))
+    f.expect(
+        f"{name} is a control with no shared code", (statistics["control"], statistics["running_shared"]) == (1, 0)
+    )
 f.finish()

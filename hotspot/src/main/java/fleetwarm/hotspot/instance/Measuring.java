@@ -40,7 +40,7 @@ final class Measuring {
   }
 
   private Reporter start() {
-    WorkCount work = new WorkCount(instance.java(), options.evidence.counter());
+    WorkCount work = new WorkCount(options.evidence.counterCommand(instance.java()));
     Reporter made = new Reporter(options.configFor(build), work, instance.startNs, instance.log);
     reporter = made;
     try {

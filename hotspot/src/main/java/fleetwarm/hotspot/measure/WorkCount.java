@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.hotspot.wire.Child;
 import fleetwarm.sharing.cli.CannotSeed;
-import fleetwarm.sharing.cli.RequestCounter;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,12 +16,10 @@ import java.util.List;
 public final class WorkCount {
   private static final String WRITTEN = "wchar: ";
 
-  private final List<String> java;
-  private final String counter;
+  private final List<String> counter;
 
-  /** Takes a command that runs a class of ours but for its name, and {@code --counter} or "". */
-  public WorkCount(List<String> java, String counter) {
-    this.java = java;
+  /** Takes the command that prints the count of requests, which may be empty. */
+  public WorkCount(List<String> counter) {
     this.counter = counter;
   }
 
@@ -39,7 +36,7 @@ public final class WorkCount {
   }
 
   private String requests() throws IOException {
-    return Child.beside(RequestCounter.command(java, counter), CannotSeed.VARIABLES).awaitLine();
+    return Child.beside(counter, CannotSeed.VARIABLES).awaitLine();
   }
 
   private static String bytesWritten() throws IOException {

@@ -7,7 +7,6 @@ import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.Evidence;
-import fleetwarm.sharing.cli.RequestCounter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,7 @@ final class Witness {
     this.sharing = sharing;
     List<String> command = new ArrayList<>();
     if (evidence.requests() > 0) {
-      command.addAll(RequestCounter.command(java, evidence.counter()));
+      command.addAll(evidence.counterCommand(java));
       command.addAll(List.of("" + evidence.requests(), "" + Linux.pid()));
     } else if (!evidence.command().isEmpty()) {
       command.addAll(evidence.shell());

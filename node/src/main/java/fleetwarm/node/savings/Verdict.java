@@ -4,9 +4,11 @@ import fleetwarm.protocol.Measurement;
 import fleetwarm.protocol.Measurement.Group;
 import fleetwarm.protocol.Savings.Estimate;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /**
  * How a build's settled warm instances compare with its settled controls. Each instance is first
@@ -35,6 +37,12 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
     9.92, 5.84, 4.60, 4.03, 3.71, 3.50, 3.36, 3.25, 3.17, 3.11, 3.05, 3.01, 2.98, 2.95
   };
 
+  private record Point(long kind, double load, double figure) {
+    boolean isLike(Point other) {
+      return kind == other.kind && load < LIKE_LOADS * other.load && other.load < LIKE_LOADS * load;
+    }
+  }
+
   /** Gives nothing if too few instances are alike. */
   public static Optional<Verdict> of(Collection<Measurement> all) {
     List<Measurement> controls = settled(all, Group.CONTROL);
@@ -62,8 +70,9 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
   /** By how much a figure is higher among the controls. */
   private static Optional<Estimate> excess(
       List<Measurement> controls, List<Measurement> warm, ToDoubleFunction<Measurement> figure) {
-    Sample ofControls = deviations(controls, warm, figure);
-    Sample ofWarm = deviations(warm, warm, figure);
+    List<Point> warmPoints = sortedPoints(warm, figure);
+    Sample ofControls = deviations(sortedPoints(controls, figure), warmPoints);
+    Sample ofWarm = deviations(warmPoints, warmPoints);
     if (Math.min(ofControls.size(), ofWarm.size()) < Sample.LEAST) {
       return Optional.empty();
     }
@@ -74,29 +83,30 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
     return Optional.of(new Estimate(excess, excess - margin, excess + margin));
   }
 
-  /** Leaves out each instance that too few warm ones are like. */
-  private static Sample deviations(
-      List<Measurement> instances, List<Measurement> warm, ToDoubleFunction<Measurement> figure) {
-    return new Sample(
-        instances.stream()
-            .mapMultiToDouble(
-                (one, deviations) -> {
-                  Sample alike =
-                      new Sample(
-                          warm.stream()
-                              .filter(other -> areAlike(one, other))
-                              .mapToDouble(figure)
-                              .toArray());
-                  if (alike.size() >= LEAST_ALIKE) {
-                    deviations.accept(figure.applyAsDouble(one) - alike.median());
-                  }
-                })
-            .toArray());
+  private static List<Point> sortedPoints(
+      List<Measurement> instances, ToDoubleFunction<Measurement> figure) {
+    return instances.stream()
+        .map(each -> new Point(each.kind(), load(each), figure.applyAsDouble(each)))
+        .sorted(Comparator.comparingDouble(Point::figure))
+        .toList();
   }
 
-  private static boolean areAlike(Measurement one, Measurement other) {
-    double ratio = load(one) / load(other);
-    return one.kind() == other.kind() && ratio < LIKE_LOADS && ratio > 1 / LIKE_LOADS;
+  /** Leaves out each instance that too few warm ones are like. */
+  private static Sample deviations(List<Point> instances, List<Point> sortedWarm) {
+    DoubleStream.Builder deviations = DoubleStream.builder();
+    double[] alike = new double[sortedWarm.size()];
+    for (Point one : instances) {
+      int count = 0;
+      for (Point other : sortedWarm) {
+        if (one.isLike(other)) {
+          alike[count++] = other.figure;
+        }
+      }
+      if (count >= LEAST_ALIKE) {
+        deviations.add(one.figure - alike[(count - 1) / 2]);
+      }
+    }
+    return new Sample(deviations.build().toArray());
   }
 
   private static double load(Measurement instance) {

@@ -1,6 +1,7 @@
 package fleetwarm.sharing.cli;
 
 import fleetwarm.protocol.Run;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The options that say who vouches for a seeder's traffic, and which program is the service. */
@@ -118,8 +119,20 @@ public final class Evidence {
     return requests;
   }
 
-  public String counter() {
-    return counter;
+  /**
+   * What runs the {@link RequestCounter}, or nothing without {@code --counter}.
+   *
+   * @param java a command that runs a class of ours, but for its name
+   */
+  public List<String> counterCommand(List<String> java) {
+    List<String> words = new ArrayList<>();
+    if (!counter.isEmpty()) {
+      words.addAll(java);
+      // Its standard output is for its one number alone.
+      words.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
+      words.addAll(List.of(RequestCounter.class.getName(), counter));
+    }
+    return words;
   }
 
   public boolean isBatch() {

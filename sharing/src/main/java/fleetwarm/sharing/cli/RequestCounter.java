@@ -8,7 +8,6 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,15 +43,6 @@ public final class RequestCounter {
     }
     metric = wanted.group(1);
     labels = labelsIn(wanted.group(2));
-  }
-
-  /** Completes a command that runs a class of ours but for its name. */
-  public static List<String> command(List<String> java, String counter) {
-    List<String> command = new ArrayList<>(java);
-    // Its standard output is for its one number alone.
-    command.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
-    command.addAll(List.of(RequestCounter.class.getName(), counter));
-    return command;
   }
 
   /** Takes the counter. If nothing follows, it prints the count, or nothing if there is none. */
