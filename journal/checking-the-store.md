@@ -44,6 +44,19 @@ If that matters, larger tables are the first thing to try.
 All tables being open takes descriptors. Refusing to start without enough for the whole quota would have stopped every node under `ulimit -n 4096`, however small its store.
 So a node lowers its quota to what fits, and refuses to start only if the tables that it has do not fit.
 
+## Appending after all
+
+RocksDB calls a `max_manifest_space_amp_pct` of 0 fit only for tests, for the writes that it costs. So 100 was tried, which keeps the manifest, and so each check, within about twice its least size.
+
+| `max_manifest_space_amp_pct` | Three cases that cut or replace the manifest or `CURRENT` | A whole copy in the manifest's place, and a kill as the next flush deletes its log |
+| --- | --- | --- |
+| 0 (kept) | Pass | The node came back, in 3 of 3 runs |
+| 100 | Pass | The store was set aside with all its saves, in 3 of 3 runs |
+
+The passing cases made it look safe. The second column is now `faults/disk/copied-manifest-loses-saves-at-a-crash`.
+
+With any value above 0, one flush also no longer mends a manifest. It takes as many as let the manifest reach its limit, and the Java library cannot lower the value in an open store. So the setting stays until the tables are fewer, and with it the manifest of 1 MB for each flush at 20 GB.
+
 ## A table that is deleted while it is written
 
 RocksDB opens a new table by its name once it has written it. If that failed, it refused all commits, so the node stopped and closed the deleted tables that its peers needed.

@@ -5,6 +5,7 @@ import sys
 import threading
 
 from fleet import Fleet, broken, until
+from messages import answer, message
 
 CALLER = slice(9, 17)  # In a sealed frame.
 
@@ -17,34 +18,23 @@ def has_sent_a_pack():
     return re.search(r'request_seconds_count\{request="boot"\} [1-9]', f.rig.get(0, "/metrics")[1])
 
 
-def message(stream):
-    head = b""
-    while not head.endswith(b"\r\n\r\n"):
-        line = stream.readline()
-        if not line:
-            raise OSError("it has hung up")
-        head += line
-    length = re.search(rb"(?i)content-length: *(\d+)", head)
-    return head, stream.read(int(length[1])) if length else b""
-
-
 def carry(near, turn):
     """Passes each request on, but no answer to the first client that asks for a pack."""
     with contextlib.suppress(OSError), near, socket.create_connection(("127.0.0.1", port)) as far:
         with near.makefile("rb") as requests, far.makefile("rb") as answers:
-            while True:
-                head, body = message(requests)
+            while request := message(requests):
+                body = request.partition(b"\r\n\r\n")[2]
                 with contextlib.nullcontext() if unanswered else turn:
-                    far.sendall(head + body)
-                    while (answer := message(answers))[0].startswith(b"HTTP/1.1 1"):
-                        near.sendall(answer[0])
+                    far.sendall(request)
+                    if not (last := answer(answers, near.sendall)):
+                        return
                     if not unanswered and has_sent_a_pack():
                         unanswered.add(body[CALLER])
                 if body:
                     until(lambda: unanswered, 120)
                 if body[CALLER] in unanswered and not f.seeders("chosen"):
                     return
-                near.sendall(b"".join(answer))
+                near.sendall(last)
 
 
 def proxy(server):

@@ -4,8 +4,8 @@ import subprocess
 import threading
 import time
 
+from messages import answer, message
 from rig import BIN, FW, Link, hidden_cluster, local, main, must, need, pair, spawn, tool
-import re
 
 
 class Proxy(Link):
@@ -21,20 +21,9 @@ class Proxy(Link):
                 while request := message(requests):
                     with socket.create_connection(pair(self.target)) as far, far.makefile("rb") as answers:
                         far.sendall(request)
-                        answer = b"HTTP/1.1 1"
-                        while answer.startswith(b"HTTP/1.1 1"):
-                            answer = message(answers)
-                            client.sendall(answer)
+                        client.sendall(answer(answers, client.sendall))
         except OSError:
             pass
-
-
-def message(stream):
-    head = b""
-    while (line := stream.readline()).strip():
-        head += line
-    length = re.search(rb"(?i)content-length: *(\d+)", head)
-    return head and head + b"\r\n" + stream.read(int(length[1]) if length else 0)
 
 
 def case():

@@ -64,7 +64,11 @@ final class Tuning implements AutoCloseable {
   final Options uncached =
       new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
 
-  /** Each change makes a new manifest, since a write at the end of an old one would hide a cut. */
+  /**
+   * Each change makes a new manifest. RocksDB advises against that for the writes that it costs,
+   * but it would append to a manifest that has been cut or replaced, and then delete the log with
+   * the only other record of the commits. See journal/checking-the-store.md.
+   */
   private static Options withUnchangingManifests() {
     Properties settings = new Properties(); // The second has no setter.
     settings.setProperty("max_manifest_file_size", "1");
