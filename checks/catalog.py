@@ -51,7 +51,7 @@ def on_jdk_21(jobs: list[Job]) -> list[Job]:
             job,
             area="jdk21",
             name=f"{job.name}@21",
-            environment={"JAVA_HOME": home, "COLLECTOR": f"-XX:+Use{collectors[job.name]}GC -Dfleetwarm.jdk21=true"},
+            environment={"JAVA_HOME": home, "COLLECTOR": f"-XX:+Use{collectors[job.name]}GC"},
         )
         for job in select(jobs, list(collectors))
     ]

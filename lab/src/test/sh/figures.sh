@@ -13,7 +13,6 @@ thinned+='|(old .|aot .|[23]) floor|aot . latency'
 # Takes the instances' cores, the kept folder, more steps to skip, and options. The lab has cores 0-4.
 compare() {
   taskset -c "0-4,$1" "$fleetwarm" lab compare --cores "$1" --keep "$folder/$2" --skip "$thinned|$3" \
-    --java-option=-Dfleetwarm.jdk21=true \
     --within "$seconds" --variant new --starts 5 --pair-seconds 8 --time-plain --floor --latency 20 "${@:4}"
 }
 

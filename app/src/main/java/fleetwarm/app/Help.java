@@ -10,7 +10,7 @@ final class Help {
       A shared cache of optimized code: a fresh instance starts on what its twins compiled.
 
       Services on the stock JVM
-        java      Start any Java service on JDK 25, with shared machine code.
+        java      Start any Java service on JDK 25 or 21, with shared machine code.
         doctor    Say whether a java command line will get code, and what to change.
         explain   Ask a running instance why routines are cold.
 
@@ -121,7 +121,7 @@ final class Help {
       Usage: fleetwarm java [OPTIONS] -- JAVA_ARGUMENT...
 
       Runs the java of JAVA_HOME or PATH with those arguments, on machine code that a seeder of the
-      same build has compiled. That takes JDK 25 on Linux x86-64; any other runs as plain java.
+      same build has compiled. That takes JDK 25 or 21 on Linux x86-64; others run as plain java.
       Standard streams, signals and the exit status are the JVM's.
 
       Options:

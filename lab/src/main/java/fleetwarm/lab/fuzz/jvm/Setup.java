@@ -63,9 +63,6 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
                 "-XX:CompileCommand=dontinline," + Pace.class.getName() + "::" + Pace.HERALD,
                 "-XX:CompileCommand=dontinline," + Jolts.class.getName() + "::" + Jolts.JOLT));
     arguments.addAll(role.flags());
-    if (isJdk21) {
-      arguments.add("-Dfleetwarm.jdk21=true");
-    }
     if (collector.equals("Z")) {
       // Its barriers take their slow paths only while it collects.
       arguments.add("-XX:ZCollectionIntervalMinor=0.1");
