@@ -5,6 +5,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/twin.sh"
 . "$here/../../lib/claims/claims.sh"
+named='--name case'
 ulimit -c 0
 compile classes "$here/Orders.java"
 calls() {
@@ -24,7 +25,7 @@ for allowed in '@system-service mincore' @system-service; do
   cc -I. -o filter "$here/filter.c" 2>cc.log || broken "$(cat cc.log)"
   ./filter "$bin/java" $jvm -cp classes Orders </dev/null >expected || broken "plain java does not survive $allowed"
   echo "exit 0" >>expected
-  "$launcher" java --seed --name case -- $jvm -cp classes Orders </dev/null >got 2>got.err
+  "$launcher" java --seed $named -- $jvm -cp classes Orders </dev/null >got 2>got.err
   echo "exit $?" >>got
   compare "a seeder under $allowed"
   against "an instance under $allowed" Orders.price -cp classes Orders
