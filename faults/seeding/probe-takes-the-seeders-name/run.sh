@@ -37,6 +37,7 @@ for name in unnamed named; do
   { kill -KILL $started && wait $started; } 2>/dev/null
   started=''
   gate "$name: after another probe" 0 'is seeded' --name $name --timeout 0s
+  named="--name $name"
   against "$name: an instance" "?Web.page" -cp $name Web
   grep -q "entry point" installs.log || broken "no cached code: $(cat got.err)"
 done

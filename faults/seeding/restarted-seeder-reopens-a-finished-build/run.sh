@@ -21,7 +21,7 @@ for cohort in control restarted; do
     until_said $cohort 'waits for'
     stop
   fi
-  timeout 12 "$launcher" java --auto-seed --cohort $cohort --stats instance.json -- $jvm -cp classes Stepped serve >instance.log 2>&1
+  timeout 12 "$launcher" java --auto-seed --name $cohort --cohort $cohort --stats instance.json -- $jvm -cp classes Stepped serve >instance.log 2>&1
   echo 'the instance takes code' >expected
   if ! grep 'was chosen to seed' instance.log >got; then
     grep -q '"entries_received": [1-9]' instance.json || broken "no code came: $(cat instance.log)"
