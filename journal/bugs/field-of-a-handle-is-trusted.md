@@ -12,6 +12,6 @@
 
 **Left.** [Other ways to the field](guessed-field-of-a-handle-is-trusted.md).
 
-**Cost.** An entry has nine more bytes for each class whose fields it has folded.
+**Cost.** An entry has nine more bytes for each class whose fields it has folded. With the statics' classes, that is 0.3% of the code of `shop` and of `quotes`. In a boot and a few requests, those samples asked only for `Random.seed` and `Buffer.address`, which no code folds, so they lose no entry.
 
 **Test.** `faults/claims/field-of-a-handle-is-trusted`, and `field-of-a-handle-is-found-otherwise` for reflection and early questions. We saw both fail without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None before a file is mapped. After that, a service has those small methods compiled 128 calls later.
 
-**Test.** `faults/claims/mapped-fault-lacks-the-frames-of-unsafe`, which failed in about one run of ten. `first-mapping-meets-shared-code` requires the claim, and we saw it fail without that.
+**Test.** `faults/claims/mapped-fault-lacks-the-frames-of-unsafe`, which failed in about one run of ten. On four overloaded cores, its instance lacked the frame in 47 of 50 starts before the fix, and in none of 50 after it. `first-mapping-meets-shared-code` requires the claim, and we saw it fail without that.
