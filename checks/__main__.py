@@ -31,7 +31,7 @@ def main() -> bool:
         epilog="LOGS names the folder for logs. JOBS fixes how many jobs run at once.",
     )
     parser.add_argument(
-        "names", nargs="*", metavar="NAME", help="lint, unit, integration, jdks, jdk21, or a folder in faults/"
+        "names", nargs="*", metavar="NAME", help="lint, unit, integration, numbers, jdks, jdk21, or a folder in faults/"
     )
     parser.add_argument("--launcher", type=Path, help="run only fault cases, against this launcher")
     parser.add_argument("--jdk", type=Path, help="run on the JDK in this folder, and on no other")

@@ -37,7 +37,7 @@ def maven(name: str, *arguments: str) -> Job:
 
 
 def lines_of(file: str) -> list[str]:
-    return [line for line in (ROOT / "checks" / file).read_text().splitlines() if not line.startswith("#")]
+    return [line for line in (ROOT / "checks" / file).read_text().splitlines() if line and line[0] != "#"]
 
 
 def on_jdk_21(jobs: list[Job]) -> list[Job]:
@@ -45,15 +45,18 @@ def on_jdk_21(jobs: list[Job]) -> list[Job]:
     home = os.environ.get("JAVA21_HOME")
     if not home:
         return []
-    collectors = dict(line.split() for line in lines_of("on-jdk-21.txt"))
+    rows = [line.split() for line in lines_of("on-jdk-21.txt")]
+    left_out = select(jobs, [row[0][1:] for row in rows if row[0].startswith("-")])
+    collectors = {row[0]: row[1] if row[1:] else "G1" for row in rows if not row[0].startswith("-")}
     return [
         dataclasses.replace(
             job,
             area="jdk21",
             name=f"{job.name}@21",
-            environment={"JAVA_HOME": home, "COLLECTOR": f"-XX:+Use{collectors[job.name]}GC"},
+            environment={"JAVA_HOME": home, "COLLECTOR": f"-XX:+Use{collectors.get(job.name, 'G1')}GC"},
         )
         for job in select(jobs, list(collectors))
+        if job not in left_out
     ]
 
 
@@ -72,8 +75,15 @@ def on_other_jdks(jobs: list[Job]) -> list[Job]:
     ]
 
 
+def numbers_of(jdk: str) -> Job:
+    symbols = f"{os.environ.get('JDK_SYMBOLS')}/{jdk}.debug"
+    return Job("numbers", f"numbers-of-jdk-{jdk}", ["python3", "-B", "-m", "checks.numbers", jdk, symbols])
+
+
 def suites() -> list[Job]:
     return [
+        numbers_of("21"),
+        numbers_of("25"),
         Job("scripts", "lint", [str(ROOT / "checks/lint")]),
         Job("scripts", "runner", ["python3", "-B", "-m", "unittest", "checks.test_runner", "checks.test_account"]),
         maven("unit", "--fail-at-end", "package"),

@@ -73,3 +73,6 @@ unpacked() (
 [ -n "${PROMTOOL-}" ] || PROMTOOL=$(unpacked prometheus usr/bin/promtool)
 [ -n "${NGINX-}" ] || NGINX=$(unpacked nginx usr/sbin/nginx)
 export PROMTOOL NGINX
+
+[ -n "${JDK_SYMBOLS-}" ] || JDK_SYMBOLS=$(checks/debian-symbols "$cache/jdk-symbols")
+export JDK_SYMBOLS

@@ -204,6 +204,7 @@
                     </sequential>
                   </macrodef>
                   <engine jdk="${jdk25.home}" classes="${project.build.outputDirectory}" unmarked="${unmarked}" marked="${marked}" jar="hotspot.jar" heap="heap.so"/>
+                  <echo if:blank="${jdk21.home}" level="warning" message="This build will run JDK 21 as plain java. To serve it, name one in JAVA21_HOME."/>
                   <sequential unless:blank="${jdk21.home}">
                     <mkdir dir="${for21}/classes"/>
                     <!-- Without the classes for JDK 25, so that one that 21 lacks is missed. -->

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Graal has an intrinsic for String.equals, with no claim about its bytecode. C2 compiles the bytecode.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 compile classes "$here/Login.java" "$here/Spy.java"
 printf 'Premain-Class: Spy\nCan-Redefine-Classes: true\n' >manifest
 "$bin/jar" cfm spy.jar manifest

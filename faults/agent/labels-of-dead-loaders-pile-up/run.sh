@@ -1,8 +1,9 @@
 #!/bin/sh
 # The agent keeps a label for each class loader that the service ever had, so the heap grows without end.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 compile classes "$here/Scripts.java"
-jvm='-XX:+UseSerialGC -XX:MarkSweepDeadRatio=0 -Xmx256m -XX:-CreateCoredumpOnCrash'
+jvm="-XX:+UseSerialGC -XX:MarkSweepDeadRatio=0 -Xmx256m -XX:-CreateCoredumpOnCrash $apis"
 seed -cp classes Scripts idle 0
 
 plain -cp classes Scripts defining 20

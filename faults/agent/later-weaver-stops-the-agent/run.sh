@@ -1,6 +1,7 @@
 #!/bin/sh
 # An agent that is named after ours weaves four of our classes, so the instance runs as plain java and stays cold.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Calls.java" "$here/Tally.java"
 echo 'Premain-Class: Calls' >manifest

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Another agent wraps native methods, the agent's own too, and the agent then writes behind a method that is not native.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 compile classes "$here/Wrapper.java"
 printf 'Premain-Class: Wrapper\nCan-Set-Native-Method-Prefix: true\n' >manifest
 "$bin/jar" cfm wrapper.jar manifest -C classes .

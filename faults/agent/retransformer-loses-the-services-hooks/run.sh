@@ -1,6 +1,7 @@
 #!/bin/sh
 # An agent that retransforms loaded classes gets ours too. With --auto-seed, the service's shutdown hooks are then lost, and it exits with 0.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 compile classes "$here/Ledger.java" "$here/Weaver.java"
 printf 'Premain-Class: Weaver\nCan-Retransform-Classes: true\n' >manifest
 "$bin/jar" cfm weaver.jar manifest -C classes Weaver.class

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Shared code goes on after a fault in a file that native code has mapped.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/claims/claims.sh"
 cat >Store.java <<'END'
 import static java.lang.foreign.ValueLayout.*;

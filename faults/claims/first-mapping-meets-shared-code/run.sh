@@ -2,6 +2,7 @@
 # Shared code that went in before the service mapped its first file goes on after a fault in that file.
 # shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Pages.java"
 jvm="$jvm -Dsun.misc.unsafe.memory.access=allow -XX:CompileCommand=quiet -XX:CompileCommand=exclude,Pages::use -cp classes"

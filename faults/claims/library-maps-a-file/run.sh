@@ -1,6 +1,7 @@
 #!/bin/sh
 # Shared code that went in before a native library mapped a file goes on after a fault in that file.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/claims/claims.sh"
 gcc -shared -fPIC -pthread -o store.so "$here/store.c" 2>gcc.log || broken "$(cat gcc.log)"
 compile classes "$here/Store.java"

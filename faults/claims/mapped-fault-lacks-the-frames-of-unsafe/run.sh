@@ -1,6 +1,7 @@
 #!/bin/sh
 # Now and then Unsafe's own methods are compiled sooner in an instance, so the error from a truncated mapped file lacks its top frame.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/claims/claims.sh"
 sed 's/" steps");/" steps" + (args.length > 2 ? " at " + fileIsShorter.getStackTrace()[0] : ""));/' \
   "$here/../first-mapping-meets-shared-code/Pages.java" >Pages.java

@@ -1,7 +1,9 @@
 #!/bin/sh
 # An instance crashes: it watches a method of an old class file, which linking replaces and frees.
 . "$(dirname "$0")/../../lib/common.sh"
-"$bin/java" "$here/MakeOld.java" classes || broken "no class"
+. "$here/../../lib/newer-apis/apis.sh"
+compile writer "$here/MakeOld.java"
+"$bin/java" $apis -cp writer MakeOld classes || broken "no class"
 compile classes -cp classes "$here/Legacy.java" "$here/Later.java"
 seed -cp classes Legacy busy
 

@@ -1,6 +1,7 @@
 #!/bin/sh
 # A seeder fails await if a generated class has the CodeSource of a true copy of a root's jar, and that copy was deleted at once.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/seeding.sh"
 cat >Host.java <<'END'
 import java.lang.classfile.ClassFile;

@@ -2,6 +2,7 @@
 # The opcodes of a generated or woven method are published, if its names and literals are the build's.
 # shellcheck disable=SC2016
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/small/secrets.sh"
 compile classes "$here/Rules.java"
 export RULE='*^**^'

@@ -1,6 +1,7 @@
 #!/bin/sh
 # K21: a secret that an agent wove into an initializer is published, once the agent has taken its change back.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 . "$here/../../lib/small/secrets.sh"
 compile classes "$here/Weaver.java" "$here/Vault.java"
 printf 'Premain-Class: Weaver\nCan-Retransform-Classes: true\n' >manifest

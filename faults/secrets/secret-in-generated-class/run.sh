@@ -1,6 +1,7 @@
 #!/bin/sh
 # A literal of a class that was generated at run time need not come from the build.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/newer-apis/apis.sh"
 named='--name case'
 compile classes "$here/Rules.java"
 export FIRST_TOKEN=secret-in-own-loader SECOND_TOKEN=secret-in-hidden-class

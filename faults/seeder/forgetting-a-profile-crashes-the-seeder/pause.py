@@ -49,7 +49,7 @@ def second_reads(pid):
 
 
 def run(command, pause):
-    service = start(command + JVM)
+    service = start(command + sys.argv[3:] + JVM)
     try:
         expect(service, "ready")
         if pause:

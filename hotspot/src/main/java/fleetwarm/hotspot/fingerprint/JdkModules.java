@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The modules of JDK 25, whose classes its version stands for. A prefix does not tell them:
- * libraries have names such as {@code java.xml.bind} too.
+ * The modules of JDK 21 and 25, whose classes the JDK's version stands for. A prefix does not tell
+ * them: libraries have names such as {@code java.xml.bind} too.
  */
 final class JdkModules {
   private static final Set<String> NAMES =
@@ -24,7 +24,8 @@ final class JdkModules {
           jdk.jdeps jdk.jdi jdk.jdwp.agent jdk.jfr jdk.jlink jdk.jpackage jdk.jshell jdk.jsobject \
           jdk.jstatd jdk.localedata jdk.management jdk.management.agent jdk.management.jfr \
           jdk.naming.dns jdk.naming.rmi jdk.net jdk.nio.mapmode jdk.sctp jdk.security.auth \
-          jdk.security.jgss jdk.unsupported jdk.unsupported.desktop jdk.xml.dom jdk.zipfs\
+          jdk.security.jgss jdk.unsupported jdk.unsupported.desktop jdk.xml.dom jdk.zipfs \
+          jdk.internal.vm.compiler jdk.internal.vm.compiler.management jdk.random\
           """
               .split(" "));
 

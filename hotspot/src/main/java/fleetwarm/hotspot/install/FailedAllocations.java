@@ -2,7 +2,6 @@ package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Hook;
-import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
@@ -30,9 +29,6 @@ final class FailedAllocations {
   private FailedAllocations() {}
 
   static void watch(Detours detours) {
-    if (!Make.CAN_FAIL_UNREPORTED) {
-      return;
-    }
     RemovedObjects.watch(detours);
     FailedAllocations hooks = new FailedAllocations();
     for (String hook : List.of(Hook.SLOW_OBJECTS, Hook.SLOW_PRIMITIVES, Hook.SLOW_UNZEROED)) {

@@ -47,6 +47,15 @@ public class CommonHooks {
       "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
   public static final String REGISTERED_NATIVE =
       "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread" + " jni_RegisterNatives";
+  public static final String SLOW_OBJECTS =
+      "_ZN10oopFactory12new_objArrayEP5KlassiP10JavaThread" + " _ZN11OptoRuntime11new_array_CE";
+  public static final String SLOW_PRIMITIVES =
+      "_ZN10oopFactory13new_typeArrayE9BasicTypeiP10JavaThread" + " _ZN11OptoRuntime11new_array_CE";
+  public static final String SLOW_UNZEROED =
+      "_ZN10oopFactory20new_typeArray_nozeroE9BasicTypeiP10JavaThread"
+          + " _ZN11OptoRuntime18new_array_nozero_CE";
+  public static final String SLOW_INSTANCE =
+      "_ZN13InstanceKlass17allocate_instanceEP10JavaThread" + " _ZN11OptoRuntime14new_instance_CE";
   public static final String REMOVED_OBJECTS =
       "_ZN14Deoptimization15realloc_objectsEP10JavaThreadP5frameP11RegisterMapP13GrowableArrayIP10ScopeValueES1_"
           + " _ZL21rematerialize_objects"

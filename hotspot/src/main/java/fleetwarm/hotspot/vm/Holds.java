@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.vm;
 
-import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
@@ -147,10 +146,8 @@ public final class Holds {
     p.mark(wasHeld);
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
     p.jumpIfZero(p.call(GET, KEY), holdsNone);
-    if (Make.CAN_FAIL_UNREPORTED) {
-      // It may be in its own way. Its error must not set off ExitOnOutOfMemoryError or a dump.
-      p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
-    }
+    // It may be in its own way. Its error must not set off ExitOnOutOfMemoryError or a dump.
+    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
     p.jump(done);
     p.mark(holdsNone);
     p.jumpUnlessZero(needs, waits);

@@ -27,7 +27,7 @@ public final class Description {
     /** {@code JavaThread::_is_in_tmp_VTMS_transition}. */
     public static final int THREAD_HIDES_EVENTS = 0x47C;
 
-    public static final int THREAD_FAILS_UNREPORTED = NO_NUMBER;
+    public static final int THREAD_FAILS_UNREPORTED = 0x48A;
     public static final int THREAD_RESOURCE_AREA = 0x320;
     public static final int ARENA_SIZE = 0x28;
     public static final int ARENA_CHUNK = 0x10;
@@ -267,9 +267,6 @@ public final class Description {
 
     public static final boolean INTERPRETER_SKIPS_STAND_INS = true;
 
-    /** Whether a flag of a thread keeps the VM from reporting that it has run out of heap. */
-    public static final boolean CAN_FAIL_UNREPORTED = false;
-
     private Make() {}
   }
 
@@ -410,10 +407,6 @@ public final class Description {
         "_ZN6Method11unlink_codeEP14CompiledMethod"
             + " _ZN7nmethod16make_not_entrantE"
             + " _ZN7nmethod6unlinkE";
-    public static final String SLOW_OBJECTS = NONE;
-    public static final String SLOW_PRIMITIVES = NONE;
-    public static final String SLOW_UNZEROED = NONE;
-    public static final String SLOW_INSTANCE = NONE;
     public static final String DISPLACEMENT = NONE;
     public static final String CLASS_BASE_UNSIGNED = NONE;
     public static final String CLASS_BASE_SIGNED = NONE;

@@ -317,9 +317,6 @@ public final class Description {
     /** Whether its interpreter throws by itself where an interface's method is missing. */
     public static final boolean INTERPRETER_SKIPS_STAND_INS = false;
 
-    /** Whether a flag of a thread keeps the VM from reporting that it has run out of heap. */
-    public static final boolean CAN_FAIL_UNREPORTED = true;
-
     private Make() {}
   }
 
@@ -437,17 +434,6 @@ public final class Description {
             + " _ZN7nmethod16make_not_entrantE"
             + " _ZN7nmethod6unlinkE"
             + " <_ZN7nmethod12do_unloadingE";
-    public static final String SLOW_OBJECTS =
-        "_ZN10oopFactory12new_objArrayEP5KlassiP10JavaThread" + " _ZN11OptoRuntime11new_array_CE";
-    public static final String SLOW_PRIMITIVES =
-        "_ZN10oopFactory13new_typeArrayE9BasicTypeiP10JavaThread"
-            + " _ZN11OptoRuntime11new_array_CE";
-    public static final String SLOW_UNZEROED =
-        "_ZN10oopFactory20new_typeArray_nozeroE9BasicTypeiP10JavaThread"
-            + " _ZN11OptoRuntime18new_array_nozero_CE";
-    public static final String SLOW_INSTANCE =
-        "_ZN13InstanceKlass17allocate_instanceEP10JavaThread"
-            + " _ZN11OptoRuntime14new_instance_CE";
     public static final String DISPLACEMENT =
         Unexported.NMETHOD_MAKE_NOT_ENTRANT + " _ZN5ciEnv15register_method";
     public static final String CLASS_BASE_UNSIGNED =
