@@ -246,7 +246,7 @@ public final class Description {
   /** How it is made. */
   public static final class Make {
     public static final String LACKS_FLAGS =
-        " UseCompactObjectHeaders UseObjectMonitorTable AlwaysRecordEvolDependencies AOTCache ";
+        " UseCompactObjectHeaders UseObjectMonitorTable AlwaysRecordEvolDependencies AOTCache UseAPX ";
     public static final boolean HAS_ONE_TABLE_OF_MEMBERS = true;
     public static final boolean LISTS_INLINED_ON_REQUEST = true;
     public static final boolean OPTIMIZES_BARRIERS = true;
