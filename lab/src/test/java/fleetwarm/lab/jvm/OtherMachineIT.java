@@ -63,11 +63,11 @@ class OtherMachineIT {
 
   @Test
   @Execution(CONCURRENT)
-  void fewerFeatures_isAnotherBuild_andSaysSo() throws Exception {
+  void fewerFeatures_isAnotherBuild() throws Exception {
     Guest guest = shop.with("-XX:UseAVX=0");
     Jvm instance = guest.instance();
 
-    instance.awaitExplanation(ORDER, "processor");
+    instance.awaitExplanation(ORDER, "no entries for this build");
     assertThat(instance.runsCachedCode(ORDER)).isFalse();
     instance.call(ORDER, 1000);
 
