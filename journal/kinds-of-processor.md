@@ -43,8 +43,8 @@ The claim `CpuFeatures` is gone, and so is the seeder's denial of GFNI and five 
 | Option | Given to | Verdict |
 | --- | --- | --- |
 | `-XX:UseAVX=2` | Possible seeders | Removed |
-| `-XX:TypeProfileWidth=8` | Possible seeders | Kept. It changes only what profiles hold. It costs 2% of memory, and [no time that we could measure](choosing-seeders.md#turning-into-a-seeder). |
-| `-Xss`, `-XX:ThreadStackSize` | All | Kept. They double the main thread's stack, so only a runaway recursion sees them. |
+| `-XX:TypeProfileWidth=8` | Possible seeders | Kept. It changes only what profiles hold. Together with two options that are gone, it cost 2% of memory, and [no time that we could measure](choosing-seeders.md#turning-into-a-seeder). |
+| `-Xss`, `-XX:ThreadStackSize` | All | Kept. They double the main thread's stack, so only a recursion that would overflow sees them. |
 | `-agentpath` for `heap.so` | All | Kept. It adds the agent's room to the heap. That moves [the borders between encodings](../docs/builds.md#heap-sizes) by as much, so a heap just under one is about 3% slower. Without it the service would lose heap. |
 | `-agentpath` for the agent, `-Dfleetwarm.*` | All | Kept. They only start the agent. |
 | `@conf/java.options` | All | It holds no option. |
