@@ -22,7 +22,6 @@ import java.util.Objects;
 public final class StartLibrary {
   // Places in the table of JNI's functions.
   private static final int DEFINE_CLASS = 5;
-  private static final int FIND_CLASS = 6;
   private static final int EXCEPTION_OCCURRED = 15;
   private static final int EXCEPTION_DESCRIBE = 16;
   private static final int NEW_GLOBAL_REFERENCE = 21;
@@ -38,13 +37,13 @@ public final class StartLibrary {
   private static final Word VM_INIT = Word.of(50);
 
   private static final String LOAD = "load" + Marked.MARK;
-  private static final String LOAD_TYPE = "()Ljava/lang/Class;";
+  private static final String GIVES_CLASS = "()Ljava/lang/Class;";
   private static final String RUN = "start" + Marked.MARK;
   private static final String RUN_TYPE = "(Ljava/lang/Class;Ljava/lang/String;)V";
   private static final String FINISH = "finish" + Marked.MARK;
   private static final String FINISH_TYPE = "()V";
   private static final String PACKAGE = "jdk.internal.module";
-  private static final String MODULES = "jdk/internal/module/Modules";
+  private static final String MODULES = "modules" + Marked.MARK;
   private static final String EXPORT = "addExports";
   private static final String EXPORT_TYPE =
       "(Ljava/lang/Module;Ljava/lang/String;Ljava/lang/Module;)V";
@@ -61,7 +60,7 @@ public final class StartLibrary {
     for (String text :
         List.of(
             LOAD,
-            LOAD_TYPE,
+            GIVES_CLASS,
             RUN,
             RUN_TYPE,
             FINISH,
@@ -115,8 +114,8 @@ public final class StartLibrary {
     Calls java = new Calls();
     java.define(loader);
     Word agent = java.define(agentFile);
-    Word start = java.get(CALL_STATIC_OBJECT, agent, java.method(agent, LOAD, LOAD_TYPE));
-    Word modules = java.get(FIND_CLASS, java.text(MODULES));
+    Word start = java.get(CALL_STATIC_OBJECT, agent, java.method(agent, LOAD, GIVES_CLASS));
+    Word modules = java.get(CALL_STATIC_OBJECT, agent, java.method(agent, MODULES, GIVES_CLASS));
     java.call(
         CALL_STATIC_VOID,
         modules,
