@@ -29,10 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A node's figures for Prometheus. They need no key, so they name no routine, and only builds that
- * were given a name.
- */
+/** A node's figures for Prometheus. They need no key, so they name no routine. */
 final class Metrics {
   private static final String PREFIX = "fleetwarm_node_";
 
