@@ -1,4 +1,5 @@
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
@@ -23,6 +24,16 @@ void *without_a_file(void) {
 void *by_function(void) {
   file = memfd_create("store", 0);
   return map(0);
+}
+
+void *by_its_large_twin(void) {
+  return mmap64(0, BYTES, PROT_READ, MAP_SHARED, memfd_create("store", 0), 0);
+}
+
+// As JNA and a downcall find the function.
+void *by_the_c_library(void) {
+  typeof(mmap) *found = dlsym(dlopen("libc.so.6", RTLD_LAZY), "mmap");
+  return found(0, BYTES, PROT_READ, MAP_SHARED, memfd_create("store", 0), 0);
 }
 
 void *by_number(void) {

@@ -13,9 +13,10 @@ import java.util.List;
 
 /**
  * The part of {@code heap.so} that tells {@link NoMappedFile} of each file that is mapped. It puts
- * its own procedures in place of {@code mmap} and {@code syscall} in the C library's table of
- * symbols. So they get the calls of each library that is loaded later, and of whoever looks the
- * functions up. The JVM and the C library itself are bound by then, and their files do not count.
+ * its own procedures in place of {@code mmap} and {@code syscall} in the tables of symbols of the C
+ * library, and of a preloaded library that wraps them. So they get the calls of each library that
+ * is loaded later, and of whoever looks the functions up. The JVM and the C library itself are
+ * bound by then, and their files do not count.
  */
 final class MappingWatch {
   private static final int NUMBER_OF_MMAP = 9;
@@ -27,11 +28,23 @@ final class MappingWatch {
   private static final int STATUS_MODE = 24;
   private static final int KIND_OF_FILE = 0xF000;
 
-  // Of a Dl_info.
+  // Of a Dl_info, and of the row of its symbol.
   private static final int INFO_BYTES = 32;
-  private static final int INFO_PATH = 0;
-  private static final int INFO_BASE = 8;
-  private static final int INFO_NAME = 16;
+  private static final int INFO_START = 24;
+  private static final int ROW_VALUE = 8;
+
+  // Of a dl_phdr_info, and of each of its segments.
+  private static final int OBJECT_BASE = 0;
+  private static final int OBJECT_PATH = 8;
+  private static final int OBJECT_SEGMENTS = 16;
+  private static final int OBJECT_SEGMENT_COUNT = 24;
+  private static final int SEGMENT_BYTES = 56;
+  private static final int SEGMENT_START = 16;
+  private static final int SEGMENT_LENGTH = 40;
+
+  private static final Word ONLY_IF_LOADED = Word.of(5);
+  private static final Word ANY_LIBRARY = Word.ZERO;
+  private static final Word GIVE_THE_ROW = Word.ONE;
 
   /**
    * How the names of the libraries start that give Java no address in their files. With these the
@@ -39,14 +52,21 @@ final class MappingWatch {
    */
   private static final List<String> KEEP_THEIR_FILES = List.of("/libzip.so\0", "/libnss_");
 
+  private static final List<String> FUNCTIONS = List.of("mmap", "mmap64", "syscall");
+
+  /** The places of a function's name, of our procedure, and of the address that it goes on at. */
+  private record StandIn(int name, int place, int original) {}
+
   private final SharedObject library;
   private final int words;
-  private final int wasTried;
+
+  /** The JVM's process, or 0 before the watch begins. */
+  private final int process;
 
   MappingWatch(SharedObject library) {
     this.library = library;
     words = library.variable(2);
-    wasTried = library.variable(1);
+    process = library.variable(1);
   }
 
   /** Adds its procedures. Returns the place of the one that must run before any Java code. */
@@ -54,16 +74,21 @@ final class MappingWatch {
     Procedure ask = new Procedure();
     ask.give(library.address(ask, words));
     library.add("fleetwarm_mappings", ask);
-    int note = library.addHidden(note(KEEP_THEIR_FILES.stream().map(this::addText).toList()));
-    int mmap = library.addHidden(mmap(note));
-    int syscall = library.addHidden(syscall(note));
+    List<Integer> exempt = KEEP_THEIR_FILES.stream().map(this::addText).toList();
+    int note = library.addHidden(note(library.addHidden(isInExemptLibrary(exempt))));
+    int nameOfLibc = addText("libc.so.6\0");
+    List<StandIn> forLibc = standIns(note);
+    List<StandIn> forWrappers = standIns(note);
+    int replace = library.addHidden(replace(addText("dladdr1\0")));
 
     Procedure p = new Procedure();
     Label done = p.label();
-    p.jumpUnlessZero(library.load(p, wasTried), done);
-    library.store(p, wasTried, Word.ONE);
-    replace(p, "mmap", mmap, done);
-    replace(p, "syscall", syscall, done);
+    p.jumpUnlessZero(library.load(p, process), done);
+    library.store(p, process, p.low(library.call(p, "getpid"), 4));
+    Word libc = library.call(p, "dlopen", library.address(p, nameOfLibc), ONLY_IF_LOADED);
+    p.jumpIfZero(libc, done);
+    replaceAll(p, replace, libc, forLibc, done);
+    replaceAll(p, replace, ANY_LIBRARY, forWrappers, done);
     library.store(p, words + NoMappedFile.HOLDS, Word.ONE);
     p.mark(done);
     p.give(Word.ZERO);
@@ -74,60 +99,84 @@ final class MappingWatch {
     return library.addBytes(text.getBytes(US_ASCII));
   }
 
+  private List<StandIn> standIns(int note) {
+    return FUNCTIONS.stream().map(function -> standIn(function, note)).toList();
+  }
+
+  private StandIn standIn(String function, int note) {
+    int name = addText(function + "\0");
+    int original = library.variable(1);
+    Procedure p = new Procedure();
+    Label other = p.label();
+    int flags = 3;
+    if (function.equals("syscall")) {
+      p.jumpIf(p.low(p.argument(0), 4), Test.UNEQUAL, Word.of(NUMBER_OF_MMAP), other);
+      flags++;
+    }
+    p.call(library.address(p, note), p.argument(flags), p.argument(flags + 1), p.returnAddress());
+    p.mark(other);
+    p.passTo(library.load(p, original));
+    return new StandIn(name, library.addHidden(p), original);
+  }
+
+  private void replaceAll(Procedure p, int replace, Word scope, List<StandIn> all, Label failed) {
+    for (StandIn standIn : all) {
+      Word found = library.call(p, "dlsym", scope, library.address(p, standIn.name));
+      library.store(p, standIn.original, found);
+      Word ours = library.address(p, standIn.place);
+      p.jumpIfZero(p.call(library.address(p, replace), found, ours), failed);
+    }
+  }
+
   /**
-   * Changes each row that has the function's address, and so its other names too. The rows lie
-   * between the start of their library and their names.
+   * Takes a function and ours, and tells whether that is now replaced under each of its names. The
+   * row's page keeps all access, as it may hold code or variables too.
    */
-  private void replace(Procedure p, String function, int replacement, Label failed) {
+  private Procedure replace(int nameOfSearch) {
+    Procedure p = new Procedure();
+    Label failed = p.label();
     Label end = p.label();
-    Word original = library.function(p, function);
+    Word original = p.argument(0);
+    Word isReplaced = p.variable(Word.ONE);
+    // Our stand-ins lie before this procedure.
+    Word base = library.address(p, 0);
+    p.jumpIf(p.subtract(original, base), Test.BELOW, p.subtract(p.start(), base), end);
+    p.set(isReplaced, Word.ZERO);
+    // Only glibc has it, and an import would keep this library from loading elsewhere.
+    Word search = library.call(p, "dlsym", ANY_LIBRARY, library.address(p, nameOfSearch));
+    p.jumpIfZero(search, failed);
     Word info = p.buffer(INFO_BYTES);
-    p.jumpIfZero(p.low(library.call(p, "dladdr", original, info), 4), failed);
-    Word base = p.load(info, INFO_BASE);
-    Word wanted = p.subtract(original, base);
-    Word isReplaced = p.variable(Word.ZERO);
-    Word at = p.variable(base);
+    Word row = p.buffer(Long.BYTES);
     Label next = p.here();
-    p.set(at, p.add(at, Long.BYTES));
-    p.jumpIf(at, Test.NOT_BELOW, p.load(info, INFO_NAME), end);
-    p.jumpIf(p.load(at, 0), Test.UNEQUAL, wanted, next);
-    Word page = p.and(at, -Native.PAGE);
-    Word writable = Word.of(Native.READ | Native.WRITE);
-    p.jumpUnlessZero(p.low(library.call(p, "mprotect", page, Word.ONE, writable), 4), failed);
-    p.store(at, 0, p.subtract(library.address(p, replacement), base));
-    library.call(p, "mprotect", page, Word.ONE, Word.of(Native.READ));
+    p.jumpIfZero(p.low(p.call(search, original, info, row, GIVE_THE_ROW), 4), failed);
+    p.jumpIf(p.load(info, INFO_START), Test.UNEQUAL, original, end);
+    Word value = p.add(p.load(row, 0), ROW_VALUE);
+    Word access = Word.of(Native.READ | Native.WRITE | Native.EXECUTE);
+    Word error = library.call(p, "mprotect", p.and(value, -Native.PAGE), Word.ONE, access);
+    p.jumpUnlessZero(p.low(error, 4), failed);
+    p.store(value, 0, p.add(p.load(value, 0), p.subtract(p.argument(1), original)));
     p.set(isReplaced, Word.ONE);
     p.jump(next);
     p.mark(end);
-    p.jumpIfZero(isReplaced, failed);
-  }
-
-  private Procedure mmap(int note) {
-    Procedure p = new Procedure();
-    p.call(library.address(p, note), p.argument(3), p.argument(4), p.returnAddress());
-    p.passTo(library.function(p, "mmap"));
-    return p;
-  }
-
-  private Procedure syscall(int note) {
-    Procedure p = new Procedure();
-    Label other = p.label();
-    p.jumpIf(p.low(p.argument(0), 4), Test.UNEQUAL, Word.of(NUMBER_OF_MMAP), other);
-    p.call(library.address(p, note), p.argument(4), p.argument(5), p.returnAddress());
-    p.mark(other);
-    p.passTo(library.function(p, "syscall"));
+    p.give(isReplaced);
+    p.mark(failed);
+    p.give(Word.ZERO);
     return p;
   }
 
   /** Takes a mapping's flags, its descriptor, and an address in the code that asks for it. */
-  private Procedure note(List<Integer> exempt) {
+  private Procedure note(int isInExemptLibrary) {
     Procedure p = new Procedure();
     Label done = p.label();
     p.jumpUnlessZero(p.and(p.argument(0), ANONYMOUS | SymbolFile.OWN_MAPPING), done);
     jumpUnlessFile(p, p.argument(1), done);
+    // A forked child runs no Java code, and would wait for threads that it does not have.
+    p.jumpIf(p.low(library.call(p, "getpid"), 4), Test.UNEQUAL, library.load(p, process), done);
     Label counts = p.label();
     p.jumpIfZero(library.load(p, words + NoMappedFile.HOLDS), counts);
-    jumpIfExempt(p, p.argument(2), exempt, done);
+    // Unlike dladdr, this does not wait for a library's constructor, which may wait for us.
+    Word visitor = library.address(p, isInExemptLibrary);
+    p.jumpUnlessZero(p.low(library.call(p, "dl_iterate_phdr", visitor, p.argument(2)), 4), done);
     library.store(p, words + NoMappedFile.HOLDS, Word.ZERO);
     p.fence();
     p.mark(counts);
@@ -147,17 +196,34 @@ final class MappingWatch {
     p.jumpIfZero(p.and(p.load(status, STATUS_MODE, 4), KIND_OF_FILE), target);
   }
 
-  private void jumpIfExempt(Procedure p, Word caller, List<Integer> exempt, Label target) {
-    Label other = p.label();
-    Word info = p.buffer(INFO_BYTES);
-    p.jumpIfZero(p.low(library.call(p, "dladdr", caller, info), 4), other);
-    Word name = library.call(p, "strrchr", p.load(info, INFO_PATH), Word.of('/'));
-    p.jumpIfZero(name, other);
+  /** Takes a loaded object, that record's size, and an address. */
+  private Procedure isInExemptLibrary(List<Integer> exempt) {
+    Procedure p = new Procedure();
+    Label isExempt = p.label();
+    Label no = p.label();
+    Word object = p.argument(0);
+    Word name = library.call(p, "strrchr", p.load(object, OBJECT_PATH), Word.of('/'));
+    p.jumpIfZero(name, no);
     for (int i = 0; i < exempt.size(); i++) {
       Word start = library.address(p, exempt.get(i));
       Word length = Word.of(KEEP_THEIR_FILES.get(i).length());
-      p.jumpIfZero(p.low(library.call(p, "strncmp", name, start, length), 4), target);
+      p.jumpIfZero(p.low(library.call(p, "strncmp", name, start, length), 4), isExempt);
     }
-    p.mark(other);
+    p.mark(no);
+    p.give(Word.ZERO);
+
+    p.mark(isExempt);
+    Word place = p.subtract(p.argument(2), p.load(object, OBJECT_BASE));
+    Word segment = p.load(object, OBJECT_SEGMENTS);
+    Word left = p.load(object, OBJECT_SEGMENT_COUNT, 2);
+    Label next = p.here();
+    p.jumpIfZero(left, no);
+    Word inSegment = p.subtract(place, p.load(segment, SEGMENT_START));
+    Word length = p.load(segment, SEGMENT_LENGTH);
+    p.set(left, p.add(left, -1));
+    p.set(segment, p.add(segment, SEGMENT_BYTES));
+    p.jumpIf(inSegment, Test.NOT_BELOW, length, next);
+    p.give(Word.ONE);
+    return p;
   }
 }

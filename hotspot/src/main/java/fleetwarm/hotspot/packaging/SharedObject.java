@@ -22,7 +22,7 @@ final class SharedObject {
   private static final int SYMBOLS = 0x2C0;
   private static final int NAMES = 0x680;
   private static final int RELOCATIONS = 0x880;
-  private static final int VARIABLES = 0xA80;
+  private static final int VARIABLES = 0xB00;
 
   private static final int ROW = 24;
   private static final byte GLOBAL_FUNCTION = 0x12;

@@ -14,6 +14,7 @@ import fleetwarm.hotspot.machine.VmTables;
 /** Lets a hook in native code run a {@link VmProcedure}, whichever thread it is on. */
 public final class AnyThread {
   private static final Word JAVA_VM = Word.of(Libjvm.symbol(Unexported.MAIN_VM));
+  private static final Word HAS_EXITED = Word.of(Libjvm.symbol(Unexported.VM_EXIT_VM_EXITED));
 
   // The places of the functions of a JavaVM.
   private static final int DETACH = 5;
@@ -29,7 +30,7 @@ public final class AnyThread {
   /**
    * Assembles a C function that runs the procedure. A thread that cannot enter the VM starts
    * another for that, and waits for it. Only one in a critical downcall cannot wait, as the VM
-   * would in turn wait for that thread.
+   * would in turn wait for that thread. Once the VM has stopped for its exit, it does nothing.
    */
   public static long functionFor(long procedure) {
     long delegate = attachAndRun(procedure);
@@ -38,6 +39,7 @@ public final class AnyThread {
     Label critical = p.label();
     Label abandon = p.label();
     Label done = p.label();
+    p.jumpUnlessZero(p.load(HAS_EXITED, 0, 1), done);
     Word other = p.buffer(Long.BYTES);
     Word environment = ToolInterface.jniOf(p, JAVA_VM, unknownToTheVm);
     Word thread = p.add(environment, -VmTables.offset("JavaThread::_jni_environment"));
