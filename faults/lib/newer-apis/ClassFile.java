@@ -1,4 +1,6 @@
+import java.io.IOException;
 import java.lang.constant.ClassDesc;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import jdk.internal.classfile.ClassBuilder;
@@ -14,6 +16,10 @@ record ClassFile(Classfile.Option... options) {
 
   ClassModel parse(byte[] bytes) {
     return Classfile.parse(bytes, options);
+  }
+
+  ClassModel parse(Path file) throws IOException {
+    return Classfile.parse(file, options);
   }
 
   byte[] build(ClassDesc name, Consumer<? super ClassBuilder> body) {
