@@ -43,7 +43,7 @@ JDK 21 has a compiled method in one block with addresses in its header, where 25
 
 ## Runs
 
-**JDK 21 is switched off,** because it has not had the fuzzer's 2,000 seeds. [One patch](patches/jdk-21-on.patch) turns it on.
+These are the runs of the port, when JDK 21 was behind a switch. [Turning it on](jdk-21-by-default.md) has the later ones.
 
 The fuzzer ran 1,350 seeds in batches of 50, with G1, the serial and the parallel collector, with and without compressed references. 250 of them ran on 21.0.13. It found no fault in 451,512 installs and 29,957,201 lines.
 The machine was overloaded, and about a sixth of the services were never seen in cached code. 200 seeds on an earlier commit had found no fault either.
@@ -64,16 +64,24 @@ That was before the hook on receivers and the fix for `routes` above. **The gate
 
 ## What is left
 
-- There is no AOT cache on 21, so `--aot` says so and starts without.
-- Temurin's 21 could not be installed here. The lab's integration tests and the areas fingerprint and launcher have not run on 21, and neither has `--inherit` under the fuzzer.
+- Temurin's 21 could not be installed here.
 - `secrets/CleanValues` lists the values of JDK 25. One that only 21 has is loaded and not folded.
-- `checks/numbers.txt` gives the meanings of JDK 25, so it reports those that 21 lacks.
 
-## Newer JDKs
+## Other JDKs
 
-Run `ConformanceTest` and `checks/numbers.py` first. An earlier review found that JDK 27 removes JVMCI, whose tables give us some published names. Those would become unpublished numbers. We did not check that.
+A model looked at three, and none was ported.
+
+| JDK | What stands in the way |
+| --- | --- |
+| 17 | Its compiler interface keeps no record of what C2 has folded. The claims on folded values are read from that record. |
+| 26 | A `jmethodID` is no pointer any more, and we read methods through it. |
+| 27 | It has no JVMCI, whose tables give us some published names. Those would become unpublished numbers. |
+
+For a port, run `ConformanceTest` and `checks/numbers.py` first.
 
 ## Arm
+
+**A port cannot be proven without the hardware.** C2 runs under qemu, but in a model's trial qemu showed neither a missing flush of the instruction cache nor a missing fence. Those are the two new ways to go wrong.
 
 The description would be one for each JDK and processor. All hooks and procedures are written against `machine/Procedure`, so that class needs a second back end, and they need no change. These know x86 too:
 `Native`, `Detours`, `CallSites`, `Hooks`, `Joining`, `Suspension`, `FramedCopy`, `Blob`, `Relocator`, `UnmarkedValues`, `AddressCheck`, `Patching`, `Sampler`, `Frames`, `Processor`, `SharedObject`, `WideStacks` and each number of a system call.

@@ -35,6 +35,7 @@ public class Ledger {
   }
 
   public static void main(String[] a) throws Exception {
+    String known = "no room"; // JDK 21 compiles a handler that has never run, so the entry waits for this text.
     for (int i = Integer.parseInt(a[0]); i > 0; i--) add(0);
     System.in.read();
     try {

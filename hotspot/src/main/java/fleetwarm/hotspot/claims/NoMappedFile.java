@@ -56,7 +56,7 @@ public final class NoMappedFile extends Claim<World> {
     p.jumpUnlessZero(words == 0 ? Word.ONE : p.load(Word.of(words), HOLDS), target);
   }
 
-  private static boolean holds() {
+  public static boolean holds() {
     long words = words();
     return words != 0 && Raw.UNSAFE.getLongVolatile(null, words + HOLDS) != 0;
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.claims.NoMappedFile;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -17,7 +18,16 @@ public final class RawAccessors {
   /** A spare bit among a method's flags: the last request for it was the service's. */
   private static final int WAS_ASKED_FOR = 1 << 23;
 
+  private static final String SCOPED_ACCESS = "jdk/internal/misc/ScopedMemoryAccess";
+  private static final String UNSAFE = "jdk/internal/misc/Unsafe";
+
   private RawAccessors() {}
+
+  /** Tells whether it is such a method, and a file has been mapped. */
+  public static boolean isLeftToTheService(VmMethod method) {
+    return !NoMappedFile.holds()
+        && (method.holder.isCalled(UNSAFE) || method.holder.isCalled(SCOPED_ACCESS));
+  }
 
   /** Assembles a function for a thread in the VM, which discards the JVM's own code for them. */
   public static long discarder() {
@@ -54,8 +64,8 @@ public final class RawAccessors {
   private static void jumpUnlessIsOne(Procedure p, Word method, Label target) {
     Label isOne = p.label();
     Word holder = MethodNames.nameOfHolder(p, method);
-    p.jumpIf(holder, Test.EQUAL, symbol("jdk/internal/misc/ScopedMemoryAccess"), isOne);
-    p.jumpIf(holder, Test.UNEQUAL, symbol("jdk/internal/misc/Unsafe"), target);
+    p.jumpIf(holder, Test.EQUAL, symbol(SCOPED_ACCESS), isOne);
+    p.jumpIf(holder, Test.UNEQUAL, symbol(UNSAFE), target);
     p.mark(isOne);
   }
 
