@@ -99,7 +99,7 @@ class RevokingTest {
 
   private Set<Long> confirmed() throws InterruptedException {
     return confirmations().stream()
-        .flatMap(node -> node.instances().stream())
+        .flatMap(node -> node.agesMs().keySet().stream())
         .collect(Collectors.toSet());
   }
 

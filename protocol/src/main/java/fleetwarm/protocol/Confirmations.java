@@ -2,22 +2,22 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The instances that have just told one node that they run none of a revoked build's code. It says
  * nothing of any other instance. Several nodes may list the same one.
  *
- * <p>Nodes of revision 2 list every instance that they have seen, each with a state and an age. The
+ * <p>Nodes of revision 2 list every instance that they have seen, each with a state and more. The
  * format has kept those fields, so that a count works while the nodes are upgraded.
  *
  * @param isRevoked whether this node has the revocation
- * @param instances their ids, which are the same at every node
+ * @param agesMs how long ago each last confirmed, by its id, which is the same at every node
  */
-public record Confirmations(Member member, boolean isRevoked, List<Long> instances)
+public record Confirmations(Member member, boolean isRevoked, Map<Long, Long> agesMs)
     implements Answer {
-  /** An instance repeats its confirmation each second. One that has ended counts for so long. */
+  /** An instance repeats its confirmation each second. One that has ended is listed so long. */
   public static final int LIFE_MS = 3_000;
 
   static final int KIND = 13;
@@ -26,7 +26,7 @@ public record Confirmations(Member member, boolean isRevoked, List<Long> instanc
     Member member = Member.read(in);
     boolean isRevoked = Fields.readFlag(in);
     Fields.readFlag(in); // Whether every instance is listed.
-    List<Long> instances = new ArrayList<>();
+    Map<Long, Long> agesMs = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       long id = in.unsigned();
       boolean hasDropped = in.string().equals(Census.REVOKED);
@@ -36,10 +36,10 @@ public record Confirmations(Member member, boolean isRevoked, List<Long> instanc
       in.string(); // Its address.
       in.unsigned(); // The number of its poll.
       if (hasDropped && !mayKeepCode && ageMs < LIFE_MS) {
-        instances.add(id);
+        agesMs.put(id, ageMs);
       }
     }
-    return new Confirmations(member, isRevoked, instances);
+    return new Confirmations(member, isRevoked, agesMs);
   }
 
   @Override
@@ -47,10 +47,12 @@ public record Confirmations(Member member, boolean isRevoked, List<Long> instanc
     member.write(out.u8(KIND));
     Fields.writeFlag(out, isRevoked);
     Fields.writeFlag(out, false);
-    out.unsigned(instances.size());
-    for (long id : instances) {
-      Fields.writeFlag(out.unsigned(id).string(Census.REVOKED).unsigned(0).unsigned(0), false);
-      out.string("").unsigned(0);
-    }
+    out.unsigned(agesMs.size());
+    agesMs.forEach(
+        (id, ageMs) -> {
+          out.unsigned(id).string(Census.REVOKED).unsigned(ageMs).unsigned(0);
+          Fields.writeFlag(out, false);
+          out.string("").unsigned(0);
+        });
   }
 }

@@ -11,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.zip.Deflater;
@@ -71,7 +72,7 @@ class DecoderFuzzTest {
         List.of(
             Answer.Segments.revoked(Cursor.START),
             new Answer.Segments(new byte[] {1}, 1, 1, List.of()).after(2),
-            new Confirmations(member, true, List.of(-3L, 9L)),
+            new Confirmations(member, true, Map.of(-3L, 900L)),
             new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS),
             new Answer.Refused(Answer.Reason.FULL, "full"),
             new Answer.Published(new Receipt(member, 1, List.of(), false), entry.parts()),

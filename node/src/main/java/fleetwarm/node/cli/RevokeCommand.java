@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -64,7 +63,7 @@ final class RevokeCommand implements Callable<Integer> {
       names = "--expect",
       paramLabel = "N",
       description =
-          "Wait until N running instances confirm that they have no shared code, and fail if they do not.")
+          "Wait until N instances that run at once confirm that they have no shared code, and fail if they do not.")
   @Nullable Integer expected;
 
   @Option(
@@ -152,8 +151,9 @@ final class RevokeCommand implements Callable<Integer> {
       throws InterruptedException {
     long startNs = System.nanoTime();
     List<Address> all = survey.answers().stream().map(CacheAdmin.NodeAnswer::address).toList();
+    Headcount headcount = new Headcount();
     while (true) {
-      Count count = count(admin, all, builds);
+      Count count = count(admin, all, builds, headcount);
       Duration waited = Duration.ofNanos(System.nanoTime() - startNs);
       boolean isEnough =
           expected == null ? waited.compareTo(DROP_TIME) >= 0 : count.confirmed() >= expected;
@@ -164,17 +164,22 @@ final class RevokeCommand implements Callable<Integer> {
     }
   }
 
-  private static Count count(CacheAdmin admin, List<Address> nodes, List<Build> builds)
+  private Count count(
+      CacheAdmin admin, List<Address> nodes, List<Build> builds, Headcount headcount)
       throws InterruptedException {
     boolean isSaved = true;
-    Set<Long> instances = new HashSet<>();
     Set<String> problems = new TreeSet<>();
     for (Build build : builds) {
+      long askedAtMs = nowMs();
       List<Confirmations> told = admin.confirmations(nodes, build.fingerprint(), problems::add);
-      told.forEach(node -> instances.addAll(node.instances()));
+      told.forEach(node -> headcount.take(node.agesMs(), askedAtMs, nowMs()));
       isSaved &= isAMajority(told.stream().filter(Confirmations::isRevoked).toList());
     }
-    return new Count(isSaved, instances.size(), problems);
+    return new Count(isSaved, expected == null ? headcount.all() : headcount.atOnce(), problems);
+  }
+
+  private static long nowMs() {
+    return Duration.ofNanos(System.nanoTime()).toMillis();
   }
 
   private static boolean isAMajority(List<Confirmations> nodes) {

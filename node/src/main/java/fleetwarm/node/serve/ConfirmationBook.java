@@ -1,9 +1,10 @@
 package fleetwarm.node.serve;
 
+import static java.util.stream.Collectors.toMap;
+
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Scope;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -28,13 +29,12 @@ final class ConfirmationBook {
     }
   }
 
-  /** The ids of the build's instances that have confirmed lately. */
-  List<Long> of(Hash fingerprint, long nowMs) {
+  /** The build's instances that have confirmed lately; see {@link Confirmations#agesMs}. */
+  Map<Long, Long> of(Hash fingerprint, long nowMs) {
     return byOwner.getOrDefault(Scope.ownerOf(fingerprint), Map.of()).entrySet().stream()
         .filter(each -> each.getKey().fingerprint().equals(fingerprint))
         .filter(each -> isRecent(each.getValue(), nowMs))
-        .map(each -> each.getKey().id())
-        .toList();
+        .collect(toMap(each -> each.getKey().id(), each -> Math.max(0, nowMs - each.getValue())));
   }
 
   /** Call it every second. */
