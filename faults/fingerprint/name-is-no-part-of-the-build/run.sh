@@ -11,11 +11,11 @@ seed -jar Shop.jar
 warm Shop.mix -jar Shop.jar
 compare "the seeder's name"
 
-says_why() { grep -q 'starting cold' got.err; }
+is_decided() { has_code || grep -q 'starting cold' got.err; }
 
 # is_cold TITLE HERE
 is_cold() {
-  instance_until says_why -jar Shop.jar
+  instance_until is_decided -jar Shop.jar
   [ "$(statistic entries_received instance.json)" = 0 ] || echo 'it has received entries' >>got
   grep -qF "differs: --name is $2 here and $image:1.0@sha256:0123456789ab there" got.err || cat got.err >>got
   compare "$1"
