@@ -83,6 +83,11 @@ final class Announcer {
     return owedRun();
   }
 
+  /** Whether {@code await} is told of this run. */
+  synchronized boolean hasRun() {
+    return state != null;
+  }
+
   synchronized boolean isVouchedFor() {
     return isSeeder() && !lacksTurn && vouchedTurn >= run.turn();
   }

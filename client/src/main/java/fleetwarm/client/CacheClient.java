@@ -451,9 +451,10 @@ public final class CacheClient implements AutoCloseable {
     shut();
   }
 
-  /** Somebody may be waiting for a build that has a name. */
+  /** Somebody may be waiting for a build that has a name, but not for a run that only reads. */
   private void warnIfUnsaved(Config config) {
-    String lacking = config.name().isEmpty() || saveFailed ? "" : lacking(false);
+    boolean seeds = desk.announcer.hasRun() || desk.outbox.size() + desk.borrowed.size() > 0;
+    String lacking = config.name().isEmpty() || saveFailed || !seeds ? "" : lacking(false);
     if (!lacking.isEmpty() && mayPublish()) {
       desk.inbox.warn("this run may not have seeded '" + config.name() + "': " + lacking);
     }

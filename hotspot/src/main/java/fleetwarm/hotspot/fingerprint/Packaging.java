@@ -55,8 +55,10 @@ final class Packaging {
 
   /** A fast-jar's launcher lies beside the index of its other jars. */
   private void findInQuarkus(File launcher) throws IOException {
-    File home = FileNames.isFile(launcher) ? FileNames.canonical(launcher).getParentFile() : null;
-    if (home != null && FileNames.isFile(new File(home, "quarkus/quarkus-application.dat"))) {
+    Inode inode = Inode.at(launcher);
+    File real = inode != null && inode.isLink() ? FileNames.canonical(launcher) : launcher;
+    File home = real.getParent() != null ? real.getParentFile() : new File(".");
+    if (Inode.of(new File(home, "quarkus/quarkus-application.dat")) != null) {
       addAll("Quarkus", home, IN_QUARKUS);
     }
   }
