@@ -71,4 +71,4 @@ These are the speeds of a warm instance with `--auto-seed`, as a share of plain 
 | --- | --- | --- | --- | --- | --- |
 | 98 to 100% | 95 to 103% | 97 to 101% | 99 to 100% | 96 to 100% | 97 to 100% |
 
-The first form of those 20 loops gave wrong sums, and so did plain `java`, with another sum in each run. It hashed an array with `Arrays.hashCode` and overwrote it at once. The sum was right with C1 alone, and with `-XX:DisableIntrinsic=_vectorizedHashCode`, but not with AVX2. So that is a bug of C2's, which shared code shows as hot plain `java` does.
+The first form of those 20 loops gave wrong sums, and so did plain `java`, with another sum in each run. It hashed an array with `Arrays.hashCode` and overwrote it at once. The sum was right with C1 alone, and with `-XX:DisableIntrinsic=_vectorizedHashCode`, but not with AVX2. So that is a bug of C2's. A seeder now [corrects it](bugs/array-is-read-after-a-later-store.md).

@@ -143,6 +143,10 @@ public class CommonHooks {
       "_ZN8ciMethod17has_compiled_codeEv" + " _ZN10InlineTree";
   public static final String CONSTANT_ELEMENT =
       "_ZN4Type32make_constant_from_array_elementEP7ciArrayii9BasicTypeb" + " _ZNK8LoadNode5ValueE";
+  public static final String COPY_OF_TEXT =
+      "_ZN14LibraryCallKit18inline_string_copyEb" + " _ZN14LibraryCallKit13try_to_inlineE";
+  public static final String ENCODING_OF_TEXT =
+      "_ZN14LibraryCallKit21inline_encodeISOArrayEb" + " _ZN14LibraryCallKit13try_to_inlineE";
 
   // For the package vm.
   public static final String CLASS_DEFINITION =

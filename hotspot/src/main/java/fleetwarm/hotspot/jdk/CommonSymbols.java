@@ -8,6 +8,9 @@ public class CommonSymbols {
   public static final String ARENA_SET_SIZE_IN_BYTES = "_ZN5Arena17set_size_in_bytesEm";
   public static final String ARGUMENTS_MAX_HEAP_FOR_COMPRESSED_OOPS =
       "_ZN9Arguments28max_heap_for_compressed_oopsEv";
+  public static final String ARRAYS_HASHCODE_NODE_VTABLE = "_ZTV19arrays_hashcodeNode";
+  public static final String ARRAY_EQUALS_C_EVEX_NODE_VTABLE = "_ZTV22array_equalsC_evexNode";
+  public static final String ARRAY_EQUALS_C_NODE_VTABLE = "_ZTV17array_equalsCNode";
   public static final String ASSEMBLER_LOCATE_NEXT_INSTRUCTION =
       "_ZN9Assembler23locate_next_instructionEPh";
   public static final String ASSEMBLER_LOCATE_OPERAND =
@@ -139,6 +142,7 @@ public class CommonSymbols {
   public static final String GC_CONFIG_ARGUMENTS = "_ZN8GCConfig10_argumentsE";
   public static final String GRAPH_KIT_GEN_CHECKCAST = "_ZN8GraphKit13gen_checkcastEP4NodeS1_PS1_";
   public static final String GRAPH_KIT_GEN_INSTANCEOF = "_ZN8GraphKit14gen_instanceofEP4NodeS1_b";
+  public static final String GRAPH_KIT_INSERT_MEM_BAR = "_ZN8GraphKit14insert_mem_barEiP4Node";
   public static final String GRAPH_KIT_NULL_CHECK_COMMON =
       "_ZN8GraphKit17null_check_commonEP4Node9BasicTypebPS1_b";
   public static final String GRAPH_KIT_STOPPED = "_ZN8GraphKit7stoppedEv";
@@ -152,6 +156,7 @@ public class CommonSymbols {
   public static final String HANDSHAKE_CLOSURE_IS_SUSPEND = "_ZN16HandshakeClosure10is_suspendEv";
   public static final String HANDSHAKE_EXECUTE =
       "_ZN9Handshake7executeEP21AsyncHandshakeClosureP10JavaThread";
+  public static final String IMM_U8_OPER_CONSTANT = "_ZNK9immU8Oper8constantEv";
   public static final String INLINE_MATCHER_MATCH = "_ZN13InlineMatcher5matchERK12methodHandlei";
   public static final String INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD =
       "_ZN13InstanceKlass21add_dependent_nmethodEP7nmethod";
@@ -208,6 +213,7 @@ public class CommonSymbols {
   public static final String LOG_TAG_FROM_STRING = "_ZN6LogTag11from_stringEPKc";
   public static final String LOG_TAG_SET_LIST = "_ZN9LogTagSet5_listE";
   public static final String LOG_TAG_SET_LOG = "_ZN9LogTagSet3logEN8LogLevel4typeEPKc";
+  public static final String MACH_NODE_ADR_TYPE = "_ZNK8MachNode8adr_typeEv";
   public static final String MAIN_VM = "main_vm";
   public static final String MEMBER_NAME_CLAZZ = "_ZN27java_lang_invoke_MemberName5clazzEP7oopDesc";
   public static final String MEMBER_NAME_CLAZZ_OFFSET =
@@ -218,6 +224,7 @@ public class CommonSymbols {
   public static final String MEMBER_NAME_NAME_OFFSET =
       "_ZN27java_lang_invoke_MemberName12_name_offsetE";
   public static final String MEMORY_SERVICE_POOLS_LIST = "_ZN13MemoryService11_pools_listE";
+  public static final String MEM_BAR_CPU_ORDER_NODE_OPCODE = "_ZNK18MemBarCPUOrderNode6OpcodeEv";
   public static final String METHOD_BUILD_METHOD_COUNTERS =
       "_ZN6Method21build_method_countersEP6ThreadPS_";
   public static final String METHOD_COMPILE_QUEUE_LOCK = "MethodCompileQueue_lock";
@@ -324,6 +331,9 @@ public class CommonSymbols {
   public static final String THREADS_LOCK = "Threads_lock";
   public static final String THREAD_LOCAL_STORAGE_THREAD = "_ZN18ThreadLocalStorage6threadEv";
   public static final String THREAD_THREAD_GROUP = "_ZN16java_lang_Thread11threadGroupEP7oopDesc";
+  public static final String TYPE_ARY_PTR_BODIES = "_ZN10TypeAryPtr16_array_body_typeE";
+  public static final String TYPE_ARY_PTR_BYTES = "_ZN10TypeAryPtr5BYTESE";
+  public static final String TYPE_ARY_PTR_CHARS = "_ZN10TypeAryPtr5CHARSE";
   public static final String TYPE_ARY_PTR_VTABLE = "_ZTV10TypeAryPtr";
   public static final String TYPE_INST_PTR_JAVA_MIRROR_TYPE =
       "_ZNK11TypeInstPtr16java_mirror_typeEv";

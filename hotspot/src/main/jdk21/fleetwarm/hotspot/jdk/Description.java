@@ -199,6 +199,7 @@ public final class Description {
     public static final int NODE_INPUTS = 0x8;
     public static final int NODE_FLAGS = 0x30;
     public static final int NODE_IS_CONSTANT = 0x10;
+    public static final int MACH_NODE_OPERANDS = 0x38;
     public static final int TYPE_CONSTANT = 0x30;
     public static final int NARROW_TYPE_POINTER = 0x18;
 
@@ -398,6 +399,9 @@ public final class Description {
             + " <_ZN17CompilationPolicy24method_back_branch_event"
             + " <_ZN17CompilationPolicy5eventE"
             + " _ZN17CompilationPolicy19compile_if_required";
+    public static final String MEMORY_OF_LOAD =
+        "_ZN7Compile15find_alias_typeEPK7TypePtrbP7ciField"
+            + " _ZN8PhaseCFG23insert_anti_dependencesE";
     public static final String LOAD_OF_VECTOR_LOOP =
         "_ZN14LoadVectorNode4makeEiP4NodeS1_S1_PK7TypePtrj9BasicTypeN8LoadNode17ControlDependencyE"
             + " _ZN9SuperWord6outputE";
