@@ -135,16 +135,30 @@ def check_what_a_pod_gets():
         pod["metadata"]["name"] = "probe"
         return json.loads(api.must("kubectl create --dry-run=server -o json -f -", text=json.dumps(pod)))
 
-    def options(**changes):
+    def options(at=-1, **changes):
         env = admitted(**changes)["spec"]["containers"][0]["env"]
-        return [variable["value"] for variable in env if variable["name"] == "FLEETWARM_OPTIONS"][-1]
+        return [variable.get("value") for variable in env if variable["name"] == "FLEETWARM_OPTIONS"][at]
+
+    def is_changed(**changes):
+        return "initContainers" in admitted(**changes)["spec"]
+
+    def mounting(path):
+        return {"container": {"volumeMounts": [{"name": "own", "mountPath": path}]}, "volumes": [{"name": "own"}]}
 
     def user(**changes):
         return admitted(**changes)["spec"]["initContainers"][-1]["securityContext"].get("runAsUser")
 
     metrics, digest = "--metrics 0.0.0.0:7402", "@sha256:0123456789ab"
     evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes"
+    optional = {"configMapKeyRef": {"name": "missing", "key": "options", "optional": True}}
     for got, expected in [
+        (is_changed(**mounting("/opt")), True),
+        (is_changed(**mounting("/opt/fleetwarm-agent")), False),
+        (is_changed(**mounting("/etc/fleetwarm-agent")), False),
+        (is_changed(os={"name": "windows"}, container={"securityContext": {}}), False),
+        (is_changed(nodeSelector={"kubernetes.io/os": "windows"}), False),
+        (is_changed(annotations={"kubernetes.io/config.mirror": "hash"}, nodeName="left"), False),
+        (options(at=0, container={"env": [{"name": "FLEETWARM_OPTIONS", "valueFrom": optional}]}), "--auto-seed"),
         (options(image="example.test:5000/a/shop:v2"), f"--name example.test:5000/a/shop:v2 {metrics} --auto-seed"),
         (options(image=f"shop{digest}{'f' * 52}"), f"--name shop{digest} {metrics} --auto-seed"),
         (options(image="x" * 99 + "/" + "y" * 125 + ":v2"), f"--name {'y' * 125}:v2 {metrics} --auto-seed"),

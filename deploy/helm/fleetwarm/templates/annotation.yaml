@@ -23,7 +23,16 @@ spec:
       expression: >
         !object.spec.?volumes.orValue([]).exists(v, v.name in ["fleetwarm-agent", "fleetwarm-key"]) &&
         !object.spec.?initContainers.orValue([]).exists(c, c.name == "fleetwarm") &&
-        !object.spec.containers.exists(c, c.name == "fleetwarm")
+        !object.spec.containers.exists(c, c.name == "fleetwarm" ||
+          (c.?volumeMounts.orValue([]).map(m, m.mountPath) + c.?volumeDevices.orValue([]).map(d, d.devicePath))
+            .exists(path, path in ["/opt/fleetwarm-agent", "/etc/fleetwarm-agent"]))
+    # The mirror of a static pod may name no secret.
+    - name: is-no-mirror
+      expression: '!object.metadata.?annotations["kubernetes.io/config.mirror"].hasValue()'
+    - name: runs-on-linux
+      expression: >
+        object.spec.?os.name.orValue("linux") == "linux" &&
+        object.spec.?nodeSelector["kubernetes.io/os"].orValue("linux") == "linux"
     - name: may-run-on-x86-64
       expression: >
         object.spec.?nodeSelector["kubernetes.io/arch"].orValue("amd64") == "amd64" &&
@@ -121,6 +130,13 @@ spec:
           [["fleetwarm-agent", "/opt/fleetwarm-agent"], ["fleetwarm-key", "/etc/fleetwarm-agent"]].map(m,
             JSONPatch{op: "add", path: variables.at + "/volumeMounts/-", value: Object.spec.containers.volumeMounts{
               name: m[0], mountPath: m[1], readOnly: true}})
+    - patchType: JSONPatch
+      jsonPatch:
+        # An optional source of the options may be missing, and "$(FLEETWARM_OPTIONS)" would then stay as it is.
+        expression: >
+          !variables.container.?env.orValue([]).exists(e, e.name == "FLEETWARM_OPTIONS" && has(e.valueFrom)) ? [] :
+            [JSONPatch{op: "add", path: variables.at + "/env/0",
+              value: Object.spec.containers.env{name: "FLEETWARM_OPTIONS", value: "--auto-seed"}}]
     - patchType: JSONPatch
       jsonPatch:
         expression: >
