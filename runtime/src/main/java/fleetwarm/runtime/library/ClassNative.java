@@ -81,7 +81,8 @@ final class ClassNative implements Native {
       element = className.substring(at + 2, className.length() - 1);
     }
     boolean isRefused =
-        element.isEmpty()
+        at >= Modules.MAX_DIMENSIONS
+            || element.isEmpty()
             || ("." + element).contains("..")
             || element.contains(";")
             || element.contains("[");

@@ -24,7 +24,7 @@ import org.objectweb.asm.Opcodes;
  */
 public final class Modules {
   private static final String SITE_MARK = "$$Lambda$";
-  private static final int MAX_DIMENSIONS = 255;
+  public static final int MAX_DIMENSIONS = 255;
 
   public final Library library;
   public final Provenance provenance;
