@@ -30,6 +30,9 @@ public final class Sandbox implements AutoCloseable {
   /** Only tells a hang from a busy machine. A test of a promised time has its own limit. */
   private static final long LIMIT_S = 300;
 
+  /** For an end that must not wait for anything: after a signal, or beside a useless cache. */
+  public static final long PROMPT_END_S = 30;
+
   /** A service with a hot routine that relies on a constant and on a class that loads late. */
   static final String PRICES =
       """
@@ -86,17 +89,21 @@ public final class Sandbox implements AutoCloseable {
     }
 
     public Result endInput() throws Exception {
+      return endInputWithin(LIMIT_S);
+    }
+
+    Result endInputWithin(long limitS) throws Exception {
       process.getOutputStream().close();
-      return result();
+      return result(limitS);
     }
 
     public Result terminate() throws Exception {
       process.toHandle().destroy();
-      return result();
+      return result(PROMPT_END_S);
     }
 
-    private Result result() throws Exception {
-      assertThat(process.waitFor(LIMIT_S, TimeUnit.SECONDS)).as("ends: " + err()).isTrue();
+    private Result result(long limitS) throws Exception {
+      assertThat(process.waitFor(limitS, TimeUnit.SECONDS)).as("ends: " + err()).isTrue();
       return new Result(process.exitValue(), out(), err());
     }
   }

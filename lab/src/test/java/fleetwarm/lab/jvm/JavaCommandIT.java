@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -101,7 +102,7 @@ class JavaCommandIT {
 
     shop.stage.box.start(Map.of(), List.of("sh", "-c", "kill -s " + signal + " " + process.pid()));
 
-    Sandbox.await(() -> !process.isAlive());
+    assertThat(process.waitFor(Sandbox.PROMPT_END_S, TimeUnit.SECONDS)).as("ends").isTrue();
     assertThat(process.exitValue()).isEqualTo(status);
     assertThat(instance.stat("installed_from_cache")).isPositive();
   }
