@@ -42,5 +42,5 @@ A crash now pauses expiry too. `crash-forgets-a-first-use` demanded that an idle
 
 ## What is left
 
-- A node is stopped cleanly, runs again without reaching any peer, and is set back to that stop. Nothing tells that from a node that was down. That run has served nobody.
+- A node is stopped cleanly, runs again without reaching any peer, and is set back to that stop. Nothing tells that from a node that was down. That run has served nobody. See [the open bug](bugs/snapshot-hides-a-run-that-no-peer-saw.md).
 - A replacement while all nodes are of 5a990681 leaves no gap, nor does a snapshot of a running node of cd585b2e or earlier.

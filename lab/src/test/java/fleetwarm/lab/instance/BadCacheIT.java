@@ -32,7 +32,10 @@ class BadCacheIT {
   @EnumSource
   void replay_cacheNeverWorks_answersCompilesAndExits(Fault fault) throws Exception {
     try (BadCache bad = new BadCache(fault, node, box.path(""))) {
-      Result result = start(bad, "replay --stats " + fault).send(Sandbox.requests()).endInputWithin(Sandbox.PROMPT_END_S);
+      Result result =
+          start(bad, "replay --stats " + fault)
+              .send(Sandbox.requests())
+              .endInputWithin(Sandbox.PROMPT_END_S);
 
       assertThat(result.out()).isEqualTo(Sandbox.prices(3));
       assertThat(result.status()).isZero();
