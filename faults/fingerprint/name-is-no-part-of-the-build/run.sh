@@ -1,5 +1,6 @@
 #!/bin/sh
 # An instance gets the code of a release with another name, or stays cold without saying that the names differ.
+# shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 . "$here/../../lib/service.sh"
