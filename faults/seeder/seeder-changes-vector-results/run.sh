@@ -1,7 +1,7 @@
 #!/bin/sh
 # On a processor with AVX-512 a seeder's Vector API has half the lanes, so its numbers are not plain java's.
+# A processor without AVX-512 never showed it.
 . "$(dirname "$0")/../../lib/common.sh"
-grep -q avx512f /proc/cpuinfo || broken "this processor has no AVX-512"
 vector=--add-modules=jdk.incubator.vector
 compile classes $vector "$here/Score.java"
 
