@@ -36,7 +36,8 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /** Opens the data folders that write-fixture.sh had each release write. */
 class ReleasedFolderTest {
-  static final List<String> RELEASES = List.of("0.1.0", "d6c36f9", "e0f0cbc", "ad5bf258");
+  static final List<String> RELEASES =
+      List.of("0.1.0", "d6c36f9", "e0f0cbc", "ad5bf258", "5a990681", "cd585b2e");
 
   @TempDir Path folder;
 
