@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A short run of the fault command. Six JVMs on two cores can be late through no fault of theirs,
- * so it checks every rule but the two deadlines. A failed run leaves its record in target/faults.
+ * so it checks every rule but the two deadlines, which faults/deadlines checks. A failed run leaves
+ * its record in target/faults.
  */
 @PinsCores
 class FaultsIT {
