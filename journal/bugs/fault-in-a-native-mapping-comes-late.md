@@ -19,6 +19,6 @@
 
 **Left.** The hook misses a library with its own `syscall` instruction, and one that was bound before `heap.so` was loaded. A critical downcall of `mmap` cannot wait for the discard, which follows on another thread.
 
-**Cost.** A few instructions in each such call. A service whose library maps a file now compiles the methods with that claim for itself, also if Java never reads that file. In one seeding each, those were 122 of `shop`'s 15,239 methods, with 0.2% of its heat map, and 383 of `quotes`' 9,395, with 9%. Neither sample maps a file, and `quotes` kept that code with Netty's native transport loaded.
+**Cost.** A few instructions in each such call. A service whose library maps a file now compiles the methods with that claim for itself, also if Java never reads that file. In one seeding each, those were 122 of `shop`'s 15,239 methods, with 0.2% of its heat map, and 383 of `quotes`' 9,395, with 9%. Neither sample maps a file, and `quotes` kept that code with Netty's native transport loaded. A callback of JNA's counts as a mapping.
 
 **Test.** `faults/claims/fault-in-a-native-mapping-comes-late`, and `library-maps-a-file` for code that went in before the mapping. We saw both fail without the fix.

@@ -6,7 +6,16 @@
 
 **Cause.** The hooks hear only a question that names a `Field` or a setter. They miss a guess, JNI's `GetFieldID`, and a question by name to the internal `Unsafe`, which the JDK itself asks about folded fields.
 
-**Not tried.** A hook on stores, as for statics. Each store of `Unsafe` in the interpreter would enter the VM once more, and C2's code for a library's stores would have to test for each class of the JDK's with a folded field.
+**Tried.** A model tester gave [the hook on stores into statics](../patches/stores-into-any-object.patch) every object. The table counts the runs, of three, that kept the old value.
+
+| The store is made by | Fresh plain `java` | Hot plain `java` | An instance | With the hook |
+| --- | --- | --- | --- | --- |
+| Code that runs once | 0 | 3 | 3 | 0 |
+| A method that other objects have made hot | 0 | 3 | 3 | 3 |
+
+So the hook does what the case asks and leaves its kind open, and it was left out. Its cost did not show in one noisy timing.
+
+**Not tried.** The rest of that design. C2's code for each of a library's stores would have to test for every class of the JDK's with a folded field, which slows ordinary serializers. JNI's nine setters need hooks too. The JDK itself stores into some folded fields, such as a handle's form, so the hook would have to know its caller.
 
 **Test.** `faults/claims/guessed-field-of-a-handle-is-trusted`, which is expected to fail.
 **Breaks** B1, J1, as plain `java` does once its code is hot. It takes a service that writes into the JDK's private fields of a handle, and finds them without reflection.
