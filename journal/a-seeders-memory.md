@@ -23,3 +23,5 @@ Room is the limit less the group's use, with cached files counted as free. The a
 A seeder reads a few small files four times a second, and an instance once for each bid. A pod needs 160 MiB of room to bid, so pods under about 200 MiB never seed. A build that has only such pods stays cold until one larger instance seeds it, and `status` says why.
 
 A seeder that has stopped keeps its profiles. One compile can take more than the reserve. Heap that the JVM has yet to touch does not count as used. So a service whose heap later grows to fill its limit can still be killed for what its seeding left.
+
+A tester later measured what stays, with the shop sample, the serial collector and a limit of 320 MiB. The limit was a folder of files that followed the process's anonymous memory, so nothing was killed. Plain `java` peaked at 283 MiB. The seeder stopped late in its boot, and still reached 332 and 341 in two runs, **so a real limit would have killed it.** It kept 31 MiB more metaspace and 21 MiB more code than plain `java`. With G1 and 384 MiB it peaked at 379, and plain `java` with that heap at 323. Asking for more room to bid would spare such pods, but leave small services in them cold, so it is not done.
