@@ -10,6 +10,6 @@
 
 **Not chosen.** Turning the intrinsics off would slow each hash of a long text. Telling the scheduler that they read all memory could make a cycle with a store on which their own arguments depend.
 
-**Cost.** The intrinsics stay, and the barrier is no instruction. C2 loads fields again behind such a copy. We have not timed that.
+**Cost.** The intrinsics stay, and the barrier is no instruction. C2 loads fields again behind such a copy. We have not timed that by itself. With the fix, payments had 6,696 entries where it had 6,699, and ran at 97 to 99% of plain `java` on a busy machine.
 
 **Test.** `faults/claims/array-is-read-after-a-later-store`. Without the fix, its six hashes and comparisons are wrong on both JDKs, and its `getChars` on JDK 21. We saw no wrong answer from the intrinsics that search or compare texts, or that encode chars. They have the same flaw and get the same fix.
