@@ -64,9 +64,15 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Seeing a compiled store into a static](compiled-stores.md)
 - [Why some starts of a rollout stayed slow](slow-starts-of-a-rollout.md)
 - [Traps that never drop their code](traps-that-stay.md)
+- [One way in](one-way-in.md)
+- [A release's name is part of its build](names.md)
+- [Kinds of processor](kinds-of-processor.md)
+- [A seeder's memory](a-seeders-memory.md)
+- [JDK 21 by default](jdk-21-by-default.md)
 
 ## Claims and sharing
 
+- [A final revocation](final-revocation.md)
 - [Accounting for revoked code](accounting-for-revoked-code.md)
 - [The claim model and the ledger](claim-model.md)
 - [How a routine's claims are cut into parts](claim-parts.md)
@@ -135,6 +141,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## Measuring and testing
 
+- [Measuring a build's speed in its own fleet](measuring-a-fleet.md)
 - [Timing a start from outside](timing-a-start.md)
 - [Timing starts on the stock JVM](timing-the-stock-jvm.md)
 - [The shape of Lanternpay](sample-services.md)
@@ -146,6 +153,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Testing the promises under faults](fault-testing.md)
 - [The independent check](independent-check.md)
 - [Checks in under 20 minutes](faster-checks.md)
+- [A sandbox for each job](a-sandbox-for-each-job.md)
 - [Finding unsteady tests](unsteady-tests.md)
 - [Whether the steady twins catch their bugs](steady-twins.md)
 

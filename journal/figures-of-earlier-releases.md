@@ -298,3 +298,19 @@ Each seeder trained [its own cache](../docs/aot.md), in the same runs. The fetch
 
 At 5c22805e, on a machine that was less than half as busy, four small starts from one seeder of the extracted shop lost 6.7 to 8.3 s with its cache. One start of the fat jar without a cache lost 10.8.
 Beside OpenTelemetry's agent a cache [saves next to nothing](aot-cache-from-a-list.md#beside-another-agent). Plain `java` with an AOT cache, which `--time-plain` times, was not part of these runs.
+
+## With `--aot`, which has since been removed
+
+This table is from 9f0f4f77, and was not taken again. AOT caches are made differently now, and starts with a prepared one have become slower.
+
+Each seeder trained its own cache, and gave five starts. The fetch is not counted. It took 4.1 and 4.8 s for shop and 0.8 to 1.2 s for the others, which is most or all of what the cache saves. Plain `java` had the JDK's own cache, with profiles, in three starts. Of two seeders' times, the table has the longer.
+
+| Service | Shape | Starts | Lost | Of old without one | First answer (s) | Speed | Seeding (s) | Plain with a cache: lost; first answer; speed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Payments | Small | 10 | 3.6 (2.8 to 3.8) | 49% | 2.7 | 100.3 | 237 | 41.6; 3.0; 90.4 |
+| Payments | Usual | 10 | 1.8 (1.7 to 2.1) | 54% | 1.6 | 100.2 | 70 | 12.1; 1.4; 92.5 |
+| Shop | Small | 5 | 11.1 (10.6 to 12.7) | 38% | 8.4 | 103.5 | 347 | - |
+| Shop | Usual | 5 | 6.7 (6.2 to 9.1) | 39% | 5.3 | 106.3 | 407 | 92.1; 5.3; 100.3 |
+| Routes | Small | 5 | 1.8 (1.4 to 2.2) | **58%** | 1.3 | 108.3 | 30 | 15.3; 1.3; 93.4 |
+| Routes | Usual | 5 | 1.3 (1.0 to 1.7) | **98%** | 0.9 | 104.8 | 31 | 2.9; 0.7; 93.6 |
+
