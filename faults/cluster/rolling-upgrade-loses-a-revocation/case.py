@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rig import FW, Engine, builds, end, local, main, must, need, node, ready, release, seeded, tool, within
 
-NAMES = "before", "one-new", "two-new-old-tool", "two-new", "after"
+NAMES = "before", "one-new", "lifted", "two-new-old-tool", "two-new", "after"
 
 
 def case():
@@ -37,6 +37,9 @@ def case():
         expect(f"{name} is revoked", status == 0 or (launcher == old and "the revocation is saved" in said), said)
         expect("its instance drops the code", within(60, lambda: instances[name]("get key good").startswith("good")))
 
+    def is_revoked(name):
+        return any(each["revoked"] for each in builds(cache) if each["fingerprint"] == fingerprints[name])
+
     def upgrade(i):
         nodes[i].terminate()
         nodes[i].wait()
@@ -49,7 +52,12 @@ def case():
             revoke("before", old)
             upgrade(0)
             revoke("one-new", FW)
+            revoke("lifted", FW)
+            must("revoke", "--lift", "--cache", cache, fingerprints["lifted"], launcher=old)
             upgrade(1)
+            need(within(60, lambda: not is_revoked("lifted")), "the last old node does not heed the lift")
+            status, said = tool("revoke", "--cache", cache, fingerprints["lifted"])
+            expect("revoke tells of the node that has taken an old lift", status == 1 and "--lift" in said, said)
             revoke("two-new-old-tool", old)
             revoke("two-new", FW)
             upgrade(2)

@@ -227,6 +227,13 @@ public record BuildNotes(List<Note> notes) {
     return isSet(Note.Kind.REVOKED);
   }
 
+  /**
+   * Whether a node of cd585b2e has taken a lift of the {@link Revocation}. No later one heeds it.
+   */
+  public boolean isLiftedOnAnOldNode() {
+    return highest(Note.Kind.REVOKED) > Revocation.NUMBER;
+  }
+
   private boolean isSet(Note.Kind latch) {
     return highest(latch) % 2 == 1;
   }

@@ -104,6 +104,7 @@ final class RevokeCommand implements Callable<Integer> {
         out.println("revoked " + Survey.title(build));
       }
       out.flush();
+      checkOldLifts(builds);
       Count count = awaitCount(admin, survey, builds);
       out.printf(
           "instances that have confirmed: %d; any that is frozen or cut off drops the code when it is back%n",
@@ -144,6 +145,13 @@ final class RevokeCommand implements Callable<Integer> {
             .distinct()
             .count();
     return named.size() > 1 && programs <= 1 ? named : survey.find(wanted);
+  }
+
+  private static void checkOldLifts(List<Build> builds) throws IOException {
+    if (builds.stream().anyMatch(build -> build.notes().isLiftedOnAnOldNode())) {
+      throw new IOException(
+          "the revocation is saved, but nodes of cd585b2e have taken that release's --lift, and hand out the code: upgrade them");
+    }
   }
 
   /** With no number to wait for, it gives the instances the time that they are promised. */
