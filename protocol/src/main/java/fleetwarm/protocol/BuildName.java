@@ -25,11 +25,15 @@ public final class BuildName {
       return name; // The pattern needs a frame of the stack for each part of a version.
     }
     String rest = DIGEST.matcher(name).replaceFirst("");
+    boolean hasDigest = !rest.equals(name);
+    if (hasDigest && !TAG.matcher(rest).find()) {
+      return rest; // The digest was the version, so a number here is part of the service's name.
+    }
     Matcher matcher = STEM_AND_VERSION.matcher(rest);
     if (matcher.matches()) {
       return rest.substring(0, Math.max(0, matcher.end(1)));
     }
-    boolean isImage = name.contains("/") || !rest.equals(name);
+    boolean isImage = name.contains("/") || hasDigest;
     return isImage ? TAG.matcher(rest).replaceFirst("") : name;
   }
 
