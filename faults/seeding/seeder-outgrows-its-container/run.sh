@@ -1,5 +1,6 @@
 #!/bin/sh
-# An instance is chosen to seed although its container's memory is nearly full, and a seeder goes on until the kernel kills it.
+# An instance is chosen to seed although its container's memory is nearly full, or will be after its boot,
+# and a seeder goes on until the kernel kills it.
 # The control group is a folder of files in a mount namespace, so the case needs no right to make one.
 # shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
@@ -47,6 +48,18 @@ use 400
 start
 await "a decision" has_decided
 stands_aside "with 112 MiB left"
+! grep 'chosen to seed' instance.err || wrong=1
+[ "$wrong" = 0 ] || finish
+
+# A boot that begins with room, and fills it.
+use 200
+start
+for used in $(seq 208 8 400); do
+  sleep 0.3
+  use "$used"
+done
+await "a decision" has_decided
+stands_aside "with 312 MiB left, which its boot takes"
 ! grep 'chosen to seed' instance.err || wrong=1
 [ "$wrong" = 0 ] || finish
 

@@ -16,11 +16,20 @@ import org.jspecify.annotations.Nullable;
  * waits.
  */
 public final class Candidacy implements Runnable, AutoCloseable {
+  /** Whether an instance can afford to seed. */
+  public enum Fitness {
+    FIT,
+    /** The bid waits, and the question comes again in a second. */
+    NOT_KNOWN_YET,
+    /** The instance bids for no place again. */
+    UNFIT
+  }
+
   /** Is called on the candidacy's thread. */
   public interface Listener {
-    /** Is asked before each bid for a place. After a no, the instance bids for none again. */
-    default boolean isFitToSeed() {
-      return true;
+    /** Is asked before each bid for a place. */
+    default Fitness fitness() {
+      return Fitness.FIT;
     }
 
     /** Takes the stance after each bid. */
@@ -33,6 +42,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
   private static final int LAST_WORD_MS = 500;
   private static final int LONGEST_SLEEP_MS = 3_600_000;
   private static final int FULL_HEAP_MS = 1_000;
+  private static final int ASK_AGAIN_MS = 1_000;
   private static final int SILENCES_UNTIL_TOLD = 8;
 
   private final Callable<CacheClient.Config> config;
@@ -125,7 +135,12 @@ public final class Candidacy implements Runnable, AutoCloseable {
   }
 
   private void speak(Bidder own, Network opened, Links links) {
-    if (!own.isChosen() && own.stance() != Stance.WATCHING && !listener.isFitToSeed()) {
+    boolean wantsAPlace = !own.isChosen() && own.stance() != Stance.WATCHING;
+    Fitness fitness = wantsAPlace ? listener.fitness() : Fitness.FIT;
+    if (fitness == Fitness.NOT_KNOWN_YET) {
+      Threads.sleep(ASK_AGAIN_MS);
+      return;
+    } else if (fitness == Fitness.UNFIT) {
       own.withdraw();
     }
     links.renew();

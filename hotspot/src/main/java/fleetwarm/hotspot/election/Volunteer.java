@@ -2,7 +2,10 @@ package fleetwarm.hotspot.election;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
+import fleetwarm.client.Candidacy.Fitness;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.memory.MemoryLimit;
+import fleetwarm.hotspot.memory.RoomToBid;
 import fleetwarm.hotspot.memory.SeedingRoom;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.role.Standing;
@@ -36,6 +39,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   private final Runnable wake;
   private final PrintStream log;
   private final Candidacy candidacy;
+  private final RoomToBid room = new RoomToBid();
   private final long startNs = System.nanoTime();
   private long dueNs = startNs + FIRST_LOOK_NS;
   private @Nullable Progress progress;
@@ -52,9 +56,10 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   }
 
   @Override
-  public boolean isFitToSeed() {
-    lacksRoom = !new SeedingRoom().isEnoughToBegin();
-    return !lacksRoom;
+  public Fitness fitness() {
+    Fitness fitness = room.judge(new MemoryLimit().room(), System.nanoTime());
+    lacksRoom = fitness == Fitness.UNFIT;
+    return fitness;
   }
 
   /** Whether it has stopped bidding, as its container has too little memory left. */

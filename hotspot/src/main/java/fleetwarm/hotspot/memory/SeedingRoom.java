@@ -10,10 +10,7 @@ import fleetwarm.hotspot.machine.Native;
  */
 public final class SeedingRoom {
   /** A seeder that stops has kept C2 waiting, which must still compile all that is hot. */
-  private static final long RESERVE_BYTES = 96 << 20;
-
-  /** With what seeding adds to a small service. */
-  private static final long TO_BEGIN_BYTES = RESERVE_BYTES + (64 << 20);
+  static final long RESERVE_BYTES = 96 << 20;
 
   private static final long LEAST_BYTES = 24 << 20;
   private static final long LONGEST_COMPILE_NS = 5_000_000_000L;
@@ -23,10 +20,6 @@ public final class SeedingRoom {
 
   private final MemoryLimit limit = new MemoryLimit();
   private long hadReserveNs = System.nanoTime();
-
-  public boolean isEnoughToBegin() {
-    return limit.room() >= TO_BEGIN_BYTES;
-  }
 
   /**
    * Call it several times a second. It first gives back what earlier compiles have freed, if that
