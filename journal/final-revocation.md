@@ -27,11 +27,11 @@ The answer with the confirmations has kept the fields of the old roll. So a coun
 
 ## Entries that never reached followers
 
-Two records had shown followers that lacked saved entries, all of a build that was revoked and lifted. After a lift a follower asked for the pack again, and a pack has at most four variants of a routine, so it lacked some that had been saved since its first pack. Without a lift, a follower is sent a pack in place of the feed only if that pack left nothing out (`Edition.meets`). This was traced by reading, and those two records were not replayed. The record in `faults/lib/cluster` checks the same rule. One run of it on three nodes, with 20,755 saves, 8 revocations and six kinds of fault, lacked no entry. It shared four busy cores, and 356 entries came late, the latest after 2.5 s.
+Two records had shown followers that lacked saved entries, all of a build that was revoked and lifted. After a lift a follower asked for the pack again, and a pack has at most four variants of a routine, so it lacked some that had been saved since its first pack. Without a lift, a follower is sent a pack in place of the feed only if that pack left nothing out (`Edition.meets`). [A later run](reviews/final-revocation.md) of cd585b2e bore this out. The record in `faults/lib/cluster` checks the same rule. One run of it on three nodes, with 20,755 saves, 8 revocations and six kinds of fault, lacked no entry. It shared four busy cores, and 356 entries came late, the latest after 2.5 s.
 
 ## What it costs
 
 - A revocation made in error needs a new deploy and a new seeding. So does one made with a leaked key.
-- Without `--expect`, an exit status of 0 says nothing of any instance. With it, a new instance can stand in for a frozen one, if the operator's number is out of date.
+- Without `--expect`, an exit status of 0 says nothing of any instance. With it, an extra instance can stand in for a frozen one, if the operator's number is out of date.
 - Instances of 5a990681 are not counted, since that release's `KeyedCache` confirms and keeps the code.
 - A retired, revoked build keeps one note on each node for good.
