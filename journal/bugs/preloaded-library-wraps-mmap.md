@@ -6,8 +6,8 @@
 
 **Cause.** `heap.so` replaced only the first `mmap` that the loader found, and left its row's page read-only. The JDK calls `mmap64`, and JNA asks the C library itself.
 
-**Fix.** It replaces `mmap`, `mmap64` and `syscall` both in the C library and in a wrapper. It asks the loader for each row instead of searching memory, and takes no access from the page.
+**Fix.** It replaces `mmap`, `mmap64` and `syscall` both in the C library and in a wrapper. It asks the loader for each row instead of searching memory, and gives the page back the access that its segment names.
 
-**Cost.** Up to three pages of each such library's symbols stay writable and executable.
+**Cost.** Up to three pages of each such library's symbols are copied. A first version left them writable and executable, which `faults/claims/symbols-of-the-c-library-stay-writable` now shows.
 
 **Test.** `faults/claims/preloaded-library-wraps-mmap`, which we saw fail without the fix.

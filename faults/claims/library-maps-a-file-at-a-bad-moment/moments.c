@@ -1,4 +1,5 @@
 #define _GNU_SOURCE
+#include <jvmti.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -38,4 +39,25 @@ __attribute__((constructor)) static void load(void) {
   } else if (strcmp(moment, "at-exit") == 0) {
     atexit(map_at_exit);
   }
+}
+
+// Ends the process if the mapping has to wait for the collection that it is part of.
+static void JNICALL map_in_a_collection(jvmtiEnv *unused) {
+  alarm(9);
+  map(unused);
+  alarm(0);
+}
+
+JNIEXPORT jint JNICALL JNI_OnLoad(JavaVM *vm, void *unused) {
+  (void)unused;
+  jvmtiEnv *tool;
+  if (strcmp(getenv("MOMENT"), "in-a-collection") != 0) return JNI_VERSION_1_2;
+  if ((*vm)->GetEnv(vm, (void **)&tool, JVMTI_VERSION_1_2)) return JNI_ERR;
+  jvmtiCapabilities wanted = {.can_generate_garbage_collection_events = 1};
+  jvmtiEventCallbacks callbacks = {.GarbageCollectionStart = map_in_a_collection};
+  int error = (*tool)->AddCapabilities(tool, &wanted) ||
+              (*tool)->SetEventCallbacks(tool, &callbacks, sizeof callbacks) ||
+              (*tool)->SetEventNotificationMode(tool, JVMTI_ENABLE,
+                                                JVMTI_EVENT_GARBAGE_COLLECTION_START, 0);
+  return error ? JNI_ERR : JNI_VERSION_1_2;
 }

@@ -39,8 +39,14 @@ final class MappingWatch {
   private static final int OBJECT_SEGMENTS = 16;
   private static final int OBJECT_SEGMENT_COUNT = 24;
   private static final int SEGMENT_BYTES = 56;
+  private static final int SEGMENT_FLAGS = 4;
   private static final int SEGMENT_START = 16;
   private static final int SEGMENT_LENGTH = 40;
+
+  // A segment's type, and its flags.
+  private static final Word LOADED = Word.ONE;
+  private static final int RUNS = 1;
+  private static final int IS_WRITTEN = 2;
 
   private static final Word ONLY_IF_LOADED = Word.of(5);
   private static final Word ANY_LIBRARY = Word.ZERO;
@@ -75,11 +81,12 @@ final class MappingWatch {
     ask.give(library.address(ask, words));
     library.add("fleetwarm_mappings", ask);
     List<Integer> exempt = KEEP_THEIR_FILES.stream().map(this::addText).toList();
-    int note = library.addHidden(note(library.addHidden(isInExemptLibrary(exempt))));
+    int accessAt = library.addHidden(accessAt());
+    int note = library.addHidden(note(library.addHidden(isInExemptLibrary(exempt, accessAt))));
     int nameOfLibc = addText("libc.so.6\0");
     List<StandIn> forLibc = standIns(note);
     List<StandIn> forWrappers = standIns(note);
-    int replace = library.addHidden(replace(addText("dladdr1\0")));
+    int replace = library.addHidden(replace(addText("dladdr1\0"), accessAt));
 
     Procedure p = new Procedure();
     Label done = p.label();
@@ -130,9 +137,9 @@ final class MappingWatch {
 
   /**
    * Takes a function and ours, and tells whether that is now replaced under each of its names. The
-   * row's page keeps all access, as it may hold code or variables too.
+   * row's page keeps its own access throughout, as it may hold code or variables too.
    */
-  private Procedure replace(int nameOfSearch) {
+  private Procedure replace(int nameOfSearch, int accessAt) {
     Procedure p = new Procedure();
     Label failed = p.label();
     Label end = p.label();
@@ -151,10 +158,13 @@ final class MappingWatch {
     p.jumpIfZero(p.low(p.call(search, original, info, row, GIVE_THE_ROW), 4), failed);
     p.jumpIf(p.load(info, INFO_START), Test.UNEQUAL, original, end);
     Word value = p.add(p.load(row, 0), ROW_VALUE);
-    Word access = Word.of(Native.READ | Native.WRITE | Native.EXECUTE);
-    Word error = library.call(p, "mprotect", p.and(value, -Native.PAGE), Word.ONE, access);
+    Word page = p.and(value, -Native.PAGE);
+    Word access = p.low(library.call(p, "dl_iterate_phdr", library.address(p, accessAt), value), 4);
+    p.jumpIfZero(access, failed);
+    Word error = library.call(p, "mprotect", page, Word.ONE, p.or(access, Word.of(Native.WRITE)));
     p.jumpUnlessZero(p.low(error, 4), failed);
     p.store(value, 0, p.add(p.load(value, 0), p.subtract(p.argument(1), original)));
+    library.call(p, "mprotect", page, Word.ONE, access);
     p.set(isReplaced, Word.ONE);
     p.jump(next);
     p.mark(end);
@@ -197,7 +207,7 @@ final class MappingWatch {
   }
 
   /** Takes a loaded object, that record's size, and an address. */
-  private Procedure isInExemptLibrary(List<Integer> exempt) {
+  private Procedure isInExemptLibrary(List<Integer> exempt, int accessAt) {
     Procedure p = new Procedure();
     Label isExempt = p.label();
     Label no = p.label();
@@ -213,17 +223,33 @@ final class MappingWatch {
     p.give(Word.ZERO);
 
     p.mark(isExempt);
+    p.give(p.call(library.address(p, accessAt), object, p.argument(1), p.argument(2)));
+    return p;
+  }
+
+  /** Takes the same. Gives the access to that address, or 0 if it is not in the object. */
+  private static Procedure accessAt() {
+    Procedure p = new Procedure();
+    Label outside = p.label();
+    Word object = p.argument(0);
     Word place = p.subtract(p.argument(2), p.load(object, OBJECT_BASE));
     Word segment = p.load(object, OBJECT_SEGMENTS);
     Word left = p.load(object, OBJECT_SEGMENT_COUNT, 2);
     Label next = p.here();
-    p.jumpIfZero(left, no);
+    p.jumpIfZero(left, outside);
+    Word type = p.load(segment, 0, 4);
+    Word flags = p.load(segment, SEGMENT_FLAGS, 4);
     Word inSegment = p.subtract(place, p.load(segment, SEGMENT_START));
     Word length = p.load(segment, SEGMENT_LENGTH);
     p.set(left, p.add(left, -1));
     p.set(segment, p.add(segment, SEGMENT_BYTES));
+    p.jumpIf(type, Test.UNEQUAL, LOADED, next);
     p.jumpIf(inSegment, Test.NOT_BELOW, length, next);
-    p.give(Word.ONE);
+    // For mprotect, the bit for writing is the same, and that for running lies two places higher.
+    Word writeAndRun = p.or(p.and(flags, IS_WRITTEN), p.shift(p.and(flags, RUNS), 2));
+    p.give(p.or(Word.of(Native.READ), writeAndRun));
+    p.mark(outside);
+    p.give(Word.ZERO);
     return p;
   }
 }

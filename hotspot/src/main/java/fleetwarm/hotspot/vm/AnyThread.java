@@ -29,19 +29,20 @@ public final class AnyThread {
 
   /**
    * Assembles a C function that runs the procedure. A thread that cannot enter the VM starts
-   * another for that, and waits for it. Only one in a critical downcall cannot wait, as the VM
-   * would in turn wait for that thread. Once the VM has stopped for its exit, it does nothing.
+   * another for that, and waits for it. One in a critical downcall cannot wait, and nor can the
+   * VM's own in a collection, as the other thread would in turn wait for it. Once the VM has
+   * stopped for its exit, it does nothing.
    */
   public static long functionFor(long procedure) {
     long delegate = attachAndRun(procedure);
     Procedure p = new Procedure();
-    Label unknownToTheVm = p.label();
+    Label withoutJava = p.label();
     Label critical = p.label();
     Label abandon = p.label();
     Label done = p.label();
     p.jumpUnlessZero(p.load(HAS_EXITED, 0, 1), done);
     Word other = p.buffer(Long.BYTES);
-    Word environment = ToolInterface.jniOf(p, JAVA_VM, unknownToTheVm);
+    Word environment = ToolInterface.jniOf(p, JAVA_VM, withoutJava);
     Word thread = p.add(environment, -VmTables.offset("JavaThread::_jni_environment"));
     Word state = p.load(thread, VmTables.offset("JavaThread::_thread_state"), 4);
     p.jumpIf(state, Test.UNEQUAL, Word.of(VmTables.constant("_thread_in_native")), critical);
@@ -51,7 +52,8 @@ public final class AnyThread {
     start(p, delegate, other, done);
     p.jump(abandon);
 
-    p.mark(unknownToTheVm);
+    p.mark(withoutJava);
+    p.jumpUnlessZero(p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD)), critical);
     start(p, delegate, other, done);
     Word deadline = p.buffer(2 * Long.BYTES);
     p.store(deadline, 0, p.add(p.call(Native.function("time"), Word.ZERO), LONGEST_WAIT_S));
