@@ -32,6 +32,7 @@ Instances with different mixes were not tried. They need different cohorts, or `
 ## The statistics
 
 - Pairing each control with the warm instance of the nearest load was dropped before it was built. Among saturated instances the load *is* the speed, so the pairs would hide the very difference. All warm instances within a factor of 1.5 are used instead.
+- That factor still hid the worst losses: saturated instances at 60% of the speed were like no control, and 0 of 1,000 such fleets were called slow. So instances that use half a core or more are also alike by their CPU time. That is not so for idler ones, whose CPU time may be a fixed cost that says nothing of their load.
 - Yuen's test on trimmed means gives an interval from five values on, and bounds what one lie can do.
 
 In seeded simulations, with loads that differ tenfold, two cohorts, 3% of noise and one host in twenty slower by 30%, these many of 1,000 fleets were called slow:

@@ -91,8 +91,9 @@ f.send("buy")
 until(lambda: metric(0, "measured_instances", "warm"), 600, 1) or broken("no instance reports")
 r.start(2)
 f.expect("a slow build is found, at about a quarter of the speed", until(lambda: is_slow(0), 600, 1), savings())
-f.expect("the command says so too", "mart-1): slow" in r.run("savings")[1])
-f.expect("it costs cores", savings()["figures"]["steady_cores"] < 0)
+# A verdict is unknown again while starved instances fall behind their rate, so each look at it waits.
+f.expect("the command says so too", until(lambda: "mart-1): slow" in r.run("savings")[1], 600, 1))
+f.expect("it costs cores", until(lambda: savings()["figures"], 600, 1)["steady_cores"] < 0)
 
 f.expect("a restarted node finds the same", until(lambda: is_slow(2), 600, 1))
 f.expect(

@@ -58,7 +58,7 @@ final class Balance {
         all.stream().filter(each -> each.group() == group).mapToDouble(figure).toArray());
   }
 
-  private static double cores(Measurement instance) {
+  static double cores(Measurement instance) {
     return (double) instance.window().cpuMs() / Math.max(1, instance.window().lengthMs());
   }
 }

@@ -19,29 +19,39 @@ public final class Measurements {
 
   private record Kept(Hash build, Measurement measurement, long untilMs) {}
 
-  private final Map<Instance, Kept> latest = new ConcurrentHashMap<>();
+  private final Map<String, Map<Instance, Kept>> byOwner = new ConcurrentHashMap<>();
   private final long most;
 
-  /** It takes an eighth of this heap at most, and then turns new instances away. */
+  /**
+   * It takes an eighth of this heap at most. A service's new instances are turned away once it has
+   * as much as is still free, so that none can crowd out another.
+   */
   public Measurements(long heapBytes) {
     most = heapBytes / PARTS_OF_THE_HEAP / BYTES_EACH;
   }
 
   public void add(Hash build, Measurement measurement, long nowMs) {
     Instance instance = new Instance(build, measurement.id());
-    if (latest.size() < most || latest.containsKey(instance)) {
+    Map<Instance, Kept> latest =
+        byOwner.computeIfAbsent(Scope.ownerOf(build), owner -> new ConcurrentHashMap<>());
+    if (latest.containsKey(instance) || latest.size() < free()) {
       long untilMs = nowMs + 2 * Measurement.gapMsAt(measurement.ageMs()) + SLACK_MS;
       latest.put(instance, new Kept(build, measurement, untilMs));
     }
   }
 
+  private long free() {
+    return most - byOwner.values().stream().mapToLong(Map::size).sum();
+  }
+
   public void forgetOld(long nowMs) {
-    latest.values().removeIf(kept -> kept.untilMs() < nowMs);
+    byOwner.values().forEach(latest -> latest.values().removeIf(kept -> kept.untilMs() < nowMs));
   }
 
   public Savings savings(Scope scope) {
     Map<Hash, List<Measurement>> byBuild =
-        latest.values().stream()
+        byOwner.values().stream()
+            .flatMap(latest -> latest.values().stream())
             .filter(kept -> scope.admits(kept.build()))
             .collect(
                 Collectors.groupingBy(

@@ -27,6 +27,12 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
   /** A narrower limit would match busy instances by their speed, and so hide a difference. */
   private static final double LIKE_LOADS = 1.5;
 
+  /** From so many cores on, the speed may be what limits an instance's load. */
+  private static final double BUSY = 0.5;
+
+  /** Keeps the figures finite, whatever is reported. */
+  private static final double LARGEST_LOG = 100;
+
   private static final int LEAST_ALIKE = 3;
 
   /** Of each group. More would take long, and hardly narrow an interval. */
@@ -37,9 +43,14 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
     9.92, 5.84, 4.60, 4.03, 3.71, 3.50, 3.36, 3.25, 3.17, 3.11, 3.05, 3.01, 2.98, 2.95
   };
 
-  private record Point(long kind, double load, double figure) {
+  private record Point(long kind, double load, double cores, double figure) {
     boolean isLike(Point other) {
-      return kind == other.kind && load < LIKE_LOADS * other.load && other.load < LIKE_LOADS * load;
+      boolean areEquallyBusy = Math.min(cores, other.cores) >= BUSY && areNear(cores, other.cores);
+      return kind == other.kind && (areEquallyBusy || areNear(load, other.load));
+    }
+
+    private static boolean areNear(double one, double other) {
+      return one < LIKE_LOADS * other && other < LIKE_LOADS * one;
     }
   }
 
@@ -48,7 +59,7 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
     List<Measurement> controls = settled(all, Group.CONTROL);
     List<Measurement> warm = settled(all, Group.WARM);
     return excess(controls, warm, Verdict::logOfCost)
-        .map(log -> new Estimate(Math.exp(log.value()), Math.exp(log.low()), Math.exp(log.high())))
+        .map(log -> new Estimate(ratio(log.value()), ratio(log.low()), ratio(log.high())))
         .flatMap(
             speed ->
                 excess(controls, warm, each -> each.lostMs() / 1e3)
@@ -86,7 +97,9 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
   private static List<Point> sortedPoints(
       List<Measurement> instances, ToDoubleFunction<Measurement> figure) {
     return instances.stream()
-        .map(each -> new Point(each.kind(), load(each), figure.applyAsDouble(each)))
+        .map(
+            each ->
+                new Point(each.kind(), load(each), Balance.cores(each), figure.applyAsDouble(each)))
         .sorted(Comparator.comparingDouble(Point::figure))
         .toList();
   }
@@ -107,6 +120,10 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
       }
     }
     return new Sample(deviations.build().toArray());
+  }
+
+  private static double ratio(double log) {
+    return Math.exp(Math.min(log, LARGEST_LOG));
   }
 
   private static double load(Measurement instance) {

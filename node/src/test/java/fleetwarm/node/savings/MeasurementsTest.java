@@ -62,6 +62,17 @@ class MeasurementsTest {
   }
 
   @Test
+  void flood_leavesRoomForAnotherService() {
+    Scope pay = FleetKey.generate().forService("pay").scope();
+    add(10_000, Group.WARM, 5, 800);
+    Window window = new Window(9, 9, 9, true);
+    for (int id = 0; id < 50; id++) {
+      measurements.add(pay.place(BUILD), new Measurement(id, Group.WARM, 0, 9, 9, window), 0);
+    }
+    assertThat(measurements.savings(pay).builds()).map(Savings.Build::warm).containsExactly(50);
+  }
+
+  @Test
   void savings_ofAnotherService_areNotTold() {
     add(3, Group.WARM, 5, 800);
     assertThat(measurements.savings(FleetKey.generate().forService("pay").scope()).builds())

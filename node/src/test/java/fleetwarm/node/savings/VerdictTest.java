@@ -36,11 +36,19 @@ class VerdictTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {5, 8, 16})
+  void soundFleets_thatAreSaturated_hardlyEverRaiseAnAlarm(int controls) {
+    assertThat(count(controls, 1, true, Verdict::isSlow)).isLessThanOrEqualTo(FLEETS / 500);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "8, 0.8, false, 900",
     "16, 0.8, false, 990",
     "16, 0.9, false, 900",
-    "16, 0.8, true, 990"
+    "16, 0.8, true, 990",
+    "8, 0.6, true, 990",
+    "8, 0.25, true, 990"
   })
   void slowFleets_areFound(int controls, double speed, boolean busy, int least) {
     assertThat(count(controls, speed, busy, Verdict::isSlow)).isGreaterThanOrEqualTo(least);
@@ -71,6 +79,19 @@ class VerdictTest {
   }
 
   @Test
+  void absurdReports_giveFiniteFigures() {
+    List<Measurement> all = new ArrayList<>();
+    Window dear = new Window(1, Long.MAX_VALUE, 1, true);
+    Window cheap = new Window(Long.MAX_VALUE, 1, Long.MAX_VALUE, true);
+    for (int i = 0; i < 5; i++) {
+      all.add(new Measurement(i, Group.CONTROL, i % 2, 9, 9, i % 2 == 0 ? dear : cheap));
+      all.add(new Measurement(i, Group.WARM, 0, 9, 9, cheap));
+      all.add(new Measurement(i, Group.WARM, 1, 9, 9, dear));
+    }
+    assertThat(Verdict.of(all).orElseThrow().speed().high()).isFinite();
+  }
+
+  @Test
   void fourControls_areTooFew() {
     assertThat(Verdict.of(new SimFleet(1).reports(100, 4, 0.5))).isEmpty();
   }
@@ -86,8 +107,8 @@ class VerdictTest {
       long kind, long work, boolean isSettled, boolean count) {
     List<Measurement> all = new ArrayList<>();
     for (int i = 0; i < 5; i++) {
-      all.add(new Measurement(i, Group.WARM, 0, 9, 9, new Window(9, 9, 100, true)));
-      all.add(new Measurement(i, Group.CONTROL, kind, 9, 9, new Window(9, 9, work, isSettled)));
+      all.add(new Measurement(i, Group.WARM, 0, 9, 9, new Window(90, 9, 100, true)));
+      all.add(new Measurement(i, Group.CONTROL, kind, 9, 9, new Window(90, 9, work, isSettled)));
     }
     assertThat(Verdict.of(all).isPresent()).isEqualTo(count);
   }
