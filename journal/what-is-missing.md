@@ -28,7 +28,7 @@
 
 **Other JVMs.** [JDK 21](porting-to-jdk-21.md) seeds and installs, but is switched off. [ZGC](zgc.md) has not been timed since its last fix. The whole suite has run on Temurin alone.
 
-**The deploy.** No real kubelet has run the chart's pods, and no Grafana has loaded the dashboard. Few of the alerts have fired in a real Prometheus. The manual has no steps for going back to 5a990681, though a tester's rollback worked.
+**The deploy.** The chart has run on real kubelets only within one machine, and no Grafana has loaded the dashboard. Few of the alerts have fired in a real Prometheus. The manual has no steps for going back to 5a990681, though a tester's rollback worked.
 
 **Tests.**
 
