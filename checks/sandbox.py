@@ -12,6 +12,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -52,8 +53,8 @@ def replace_tmp(folder: Path, command: list[str]) -> None:
 
 
 def replace_network() -> None:
-    outside = TMP / ".outside"
-    outside.mkdir()
+    outside = Path(tempfile.mkdtemp(prefix=".outside-", dir=TMP))
+    outside.chmod(0o755)
     (outside / "net").touch()
     mount("/proc/self/ns/net", outside / "net", MS_BIND)
     if maven := shutil.which("mvn"):

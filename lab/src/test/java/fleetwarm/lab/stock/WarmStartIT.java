@@ -169,7 +169,10 @@ final class WarmStartIT {
     // On a slow machine it has saved that many before Spring has booted.
     await(seeder, () -> seeder.answers() > 0 && cache.entries() >= SEEDED_ENTRIES);
     seeder.terminate().orThrow();
-    assertThat(seeder.messages()).doesNotContain("fleetwarm:");
+    // One with a name says when its profiles begin and settle.
+    assertThat(seeder.messages())
+        .doesNotContainPattern(
+            "fleetwarm:(?! this seeder is profiling| this seeder's profiles have)");
   }
 
   private Run run(Checked work, String collector, int installs) throws Exception {
