@@ -22,6 +22,7 @@ Each has a unit test that failed before.
 - On JDK 21, a control and a warm instance reported, and `revoke --expect 3` counted the control. No thread of the agent loaded a class of the JDK.
 - A node of cd585b2e refused 16 reports, counted them as bad requests, and logged nothing. Instances beside such nodes stayed warm.
 - An instance with a dead cache drew no lot. One that was chosen to seed before it heard a count became a seeder, and no control.
+- `await` passed beside a control. A control whose heap was full for 25 s stayed one, and said so a second time.
 - A counter with no listener left no descriptor or line in a minute. Unknown, empty and surplus names gave clear errors.
 - By reading: a report holds only numbers, a control lifts the bans on inlining and gives back a seeder's place, and steady churn keeps about eight controls.
 
@@ -31,4 +32,4 @@ Each has a unit test that failed before.
 
 ## Not checked
 
-A full heap during a report, `await` beside a control, relays, days of real churn, and any fleet of 100 real JVMs.
+Relays, days of real churn, and any fleet of 100 real JVMs.
