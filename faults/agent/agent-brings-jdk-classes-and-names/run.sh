@@ -32,7 +32,7 @@ sed -n 's/^\([^ /]*\) source: .*/\1/p' classes.log >plain.classes
 
 # The JDK's makers list there what nearly every program loads.
 tr / . <"$JAVA_HOME/lib/classlist" | sort -u - empty.classes plain.classes "$here/unusual.txt" >allowed
-! grep -q '^JAVA_VERSION="21' "$JAVA_HOME/release" || sort -uo allowed allowed "$here/unusual-in-21.txt"
+! is_jdk_21 || sort -uo allowed allowed "$here/unusual-in-21.txt"
 
 is_looked_at() { "$launcher" explain --pid "$pid" "$method" >explained 2>&1 && { has_code || grep -q 'is published' explained; } && look ours; }
 

@@ -5,7 +5,9 @@ compile classes "$here/Late.java"
 "$bin/jar" cf other.jar -C classes .
 for package in java.lang java.util.zip sun.nio.fs; do jvm="$jvm --add-opens=java.base/$package=ALL-UNNAMED"; done
 plain -cp classes Late 5
-[ "$(grep -Ec ': (true|11)$|too large' expected)" = 6 ] || broken "plain java does not take them: $(cat expected expected.err)"
+taken=6
+! is_jdk_21 || taken=5 # It has read java.security.debug before main.
+[ "$(grep -Ec ': (true|11)$|too large' expected)" = $taken ] || broken "plain java does not take them: $(cat expected expected.err)"
 
 seed -cp classes Late 30000000
 { grep -v '^fleetwarm: ' seeder.out && echo 'exit 0'; } >got

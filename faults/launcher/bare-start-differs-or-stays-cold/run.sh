@@ -38,7 +38,9 @@ try() {
 set -- -p mods -m shop/shop.Main
 seed "$@"
 try "$@"
-try '-Xlog:cds*=off,aot*=off' -Xshare:on -XX:SharedArchiveFile=own.jsa "$@"
+quiet='-Xlog:cds*=off,aot*=off'
+! is_jdk_21 || quiet=${quiet%,*}
+try "$quiet" -Xshare:on -XX:SharedArchiveFile=own.jsa "$@"
 set -- -Xshare:on -XX:SharedArchiveFile=own.jsa -cp classes shop.Main
 seed "$@"
 try "$@"

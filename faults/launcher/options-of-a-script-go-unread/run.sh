@@ -6,7 +6,7 @@ ln -s "$bin/java" java
 
 # script TITLE OPTION
 script() {
-  printf '#!./java --source 25 -Xlog:disable %s\nvoid main() { IO.println("hello"); }\n' "$2" >script
+  printf '#!./java --source 21 -Xlog:disable %s\nclass Job { public static void main(String[] a) { System.out.println("hello"); } }\n' "$2" >script
   chmod +x script
   try "$1" env "LD_PRELOAD=$installed/lib/libfleetwarm.so" ./script
 }

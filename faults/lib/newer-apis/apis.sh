@@ -3,7 +3,7 @@
 # JDK 21 has an internal form of the first and a preview of the second, so there "compile" adapts a copy of each source.
 # Each JVM that runs those classes needs the options in $apis, which $jvm has.
 apis=''
-if grep -q '^JAVA_VERSION="21' "$JAVA_HOME/release"; then
+if is_jdk_21; then
   apis=--enable-preview
   for package in '' .constantpool .instruction; do
     apis="$apis --add-exports=java.base/jdk.internal.classfile$package=ALL-UNNAMED"

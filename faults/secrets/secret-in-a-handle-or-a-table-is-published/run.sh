@@ -6,7 +6,7 @@
 places='inStatic inClass inLayout inTable inRecipe inHandle'
 printf '%s\n' 'PAGE_SIZE is 4096' 'modifiers is 24' 'argL1 has the text' 'fieldOffset is 12' >values
 cp "$here/Hideouts.java" .
-if [ -n "$apis" ]; then
+if is_jdk_21; then
   # JDK 21 has neither that field of a class, nor that table, nor a site that gives its own bytes away.
   places='inStatic inLayout inHandle'
   sed -i '/modifiers\|argL1/d' values
