@@ -10,6 +10,6 @@ for fee in 29 35; do
   echo "-Duser.dir=$work/v$fee" | tee "v$fee/options" >"run$fee/options"
 done
 # Without --source, java itself wants a file of that name in the current folder.
-set -- -- $jvm @options --source 25 src/Main.java
+set -- -- $jvm @options --source 21 src/Main.java
 needs_code src "control: user.dir is the current folder" v29 v35 "$@" || broken "the control failed"
 needs_code src "user.dir is another folder" run29 run35 "$@"

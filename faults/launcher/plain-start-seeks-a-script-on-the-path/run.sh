@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/hello.sh"
 ln -s "$bin/java" java
-printf '#!./java --source 25\nvoid main() { IO.println("hello"); }\n' >sales
+printf '#!./java --source 21\nclass Job { public static void main(String[] a) { System.out.println("hello"); } }\n' >sales
 chmod +x sales
 supervisor='import os, sys; os.execv(sys.argv[1], sys.argv[1:])'
 preload=LD_PRELOAD=$installed/lib/libfleetwarm.so

@@ -53,7 +53,7 @@ preload=$work/libfleetwarm.so
 both 'through a link to a path with a colon' 1 "$bin/java" $jvm -cp app.jar Hello
 grep -qF "':'" got.err || { echo "the link did not lead to the launcher" >>report && wrong=1; }
 
-echo 'void main() throws Exception { IO.print(Files.readString(Path.of("/proc/self/comm"))); }' >Name.java
+echo 'class Name { public static void main(String[] a) throws Exception { new java.io.FileInputStream("/proc/self/comm").transferTo(System.out); } }' >Name.java
 compile classes Name.java
 ln -s "$bin/java" shopd
 preload=$ours

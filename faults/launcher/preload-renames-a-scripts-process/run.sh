@@ -3,7 +3,7 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/hello.sh"
 ln -s "$bin/java" java
-printf '#!./java --source 25\nvoid main() throws Exception { IO.print(Files.readString(Path.of("/proc/self/comm"))); }\n' >sales
+printf '#!./java --source 21\nclass Name { public static void main(String[] a) throws Exception { new java.io.FileInputStream("/proc/self/comm").transferTo(System.out); } }\n' >sales
 chmod +x sales
 ./sales >expected 2>log || broken "$(cat log)"
 LD_PRELOAD=$installed/lib/libfleetwarm.so ./sales >got 2>log || broken "$(cat log)"
