@@ -14,6 +14,7 @@ The fourth, `agent-brings-jdk-classes-and-names`, passed without a change of its
 - **Three modules that only JDK 21 has were not known as the JDK's.** One of them, `jdk.random`, is in most services. So by reading, such a start went through the index of the whole runtime image for its fingerprint. We did not time it.
 - **JDK 21 compiles a handler that has never run,** where 25 leaves a trap. So an entry also waits for the texts in its `catch` blocks, until the service or C1 has interned them. We did not count such entries in a real service.
 - [A lost frame beside a mapped file](bugs/mapped-fault-lacks-the-frames-of-unsafe.md) looked like a fault of the port, and was on both JDKs.
+- **A seeder that ran as plain `java` did not tell `await`** from an init container's copy, since the launcher gave JDK 21 the jar for 25. Only the launcher's area showed that.
 - In `full-heap-skips-a-finally`, plain `java` 21 skips the `finally` too, once its own C2 has compiled the loop. So that case has no reference there.
 
 ## Cases that did not compile

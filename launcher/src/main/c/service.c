@@ -1,5 +1,6 @@
 #include "service.h"
 
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -78,9 +79,10 @@ static void tell_await(const char *home, const char *java, const JvmOptions *jvm
                        const OwnOptions *own, const char *why) {
   const char *words = agent_words(own);
   List teller = {0}, variables = {0};
+  const char *engine = atoi(jdk_of(java).version) < 25 ? "hotspot-21.jar" : "hotspot.jar";
   // An init container copies only the second jar, and a build with no JDK 25 has only the first.
   ADD(&teller, java, "-Xmx32m", "-cp",
-      format("%s/lib/instance.jar:%s/lib/hotspot/hotspot.jar", home, home),
+      format("%s/lib/instance.jar:%s/lib/hotspot/%s", home, home, engine),
       "fleetwarm.sharing.cli.CannotSeed");
   ADD(&variables, format(HELPERS_WORDS "=%s", words), locale_for(key_file_in(words)));
   if (jvm->program.count > 0 || !jvm->has_unread_file) {
