@@ -15,6 +15,7 @@ The fourth, `agent-brings-jdk-classes-and-names`, passed without a change of its
 - **JDK 21 compiles a handler that has never run,** where 25 leaves a trap. So an entry also waits for the texts in its `catch` blocks, until the service or C1 has interned them. We did not count such entries in a real service.
 - [A lost frame beside a mapped file](bugs/mapped-fault-lacks-the-frames-of-unsafe.md) looked like a fault of the port, and was on both JDKs.
 - **A seeder that ran as plain `java` did not tell `await`** from an init container's copy, since the launcher gave JDK 21 the jar for 25. Only the launcher's area showed that.
+- **A jar that was only touched counted as changed,** so the instance stayed cold. JDK 21 keeps a jar's end record in one array with its index. Only the fingerprint's area showed that.
 - In `full-heap-skips-a-finally`, plain `java` 21 skips the `finally` too, once its own C2 has compiled the loop. So that case has no reference there.
 
 ## Cases that did not compile
@@ -27,8 +28,8 @@ The fourth, `agent-brings-jdk-classes-and-names`, passed without a change of its
 
 ## What the checks run
 
-The five areas that depend on the JVM's internals cost about 70 minutes of CPU time, by their costs on 25. `checks/on-jdk-21.txt` names each case that they leave out. The launcher's and the fingerprint's areas would add 55 minutes, and read little of the JVM.
-They, the unit tests and the lab's integration tests do not run on 21 in the checks.
+The five areas that depend on the JVM's internals cost about 70 minutes of CPU time, by their costs on 25. `checks/on-jdk-21.txt` names each case that they leave out. The launcher's and the fingerprint's areas would add 55 minutes, so only the cases that found a bug on 21 and two more run there.
+The rest of those areas, the unit tests and the lab's integration tests do not run on 21 in the checks.
 
 ## The numbers
 

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.fingerprint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.codec.zip.Zip;
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Hash;
 import java.io.File;
@@ -30,7 +31,8 @@ final class OpenJars {
     try (CodeFile in = new CodeFile(file)) {
       Hash now = Hashes.of(new Zip(in).directory());
       for (byte[] index : indexes) {
-        if (!Hash.of(index).equals(now)) {
+        int length = index.length - Make.BYTES_AFTER_INDEX_OF_JAR;
+        if (!Hash.of(length == index.length ? index : Arrays.copyOf(index, length)).equals(now)) {
           return false;
         }
       }

@@ -268,6 +268,8 @@ public final class Description {
 
     public static final boolean INTERPRETER_SKIPS_STAND_INS = true;
 
+    public static final int BYTES_AFTER_INDEX_OF_JAR = 22;
+
     private Make() {}
   }
 

@@ -318,6 +318,9 @@ public final class Description {
     /** Whether its interpreter throws by itself where an interface's method is missing. */
     public static final boolean INTERPRETER_SKIPS_STAND_INS = false;
 
+    /** How much of an open jar's end record the JDK keeps in one array with its index. */
+    public static final int BYTES_AFTER_INDEX_OF_JAR = 0;
+
     private Make() {}
   }
 
