@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** See [a seeder's memory](../a-seeders-memory.md).
 
-**Test.** `faults/seeding/seeder-outgrows-its-container`, and `MemoryLimitTest`.
+**Test.** `faults/seeding/seeder-outgrows-its-container`, `MemoryLimitTest` and `RoomToBidTest`.
