@@ -38,3 +38,9 @@ None differed. The others are bit fields, places of virtual functions, which gdb
 
 The numbers stay in the source, and `--write` generates them there. Generating them in each build would make it need that download. The check so holds for Debian's builds. For any other, each start compares the published offsets next to ours.
 It fails when Debian's next update moves a field, which is when we want to know.
+
+## Runs
+
+All were on conda-forge's 21.0.10 and overloaded cores, and nothing was timed. Each case that the checks enforce there has passed once. The fuzzer ran 150 programs, 50 for each of three collectors, and found no fault.
+Of the fingerprint's cases, two need Jetty, which Maven could not download on that JDK; one needs a program of several source files; and one takes heaps of 3 and 29 GB for one build, whose regions differ in size.
+A seeder inherited profiles from 21 to 25, and from 25 to 21.
