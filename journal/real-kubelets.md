@@ -23,4 +23,4 @@
 
 **A wrong guess.** A rollback to the first revision restores the install's partition, which should have kept evicted pods on the newer image. It did not. The likely reason is that Kubernetes 1.34 never advances `currentRevision` under `OnDelete`, so pods below the partition get the first revision. Kubernetes' pull request 136833 changes that. No version with it has run here. Helm replays the stored manifest, so a template cannot drop the partition, and the manual has an upgrade follow such a rollback.
 
-**Not in `./check`.** The cluster took 248 s of CPU, besides the building of the images. It has run too seldom to be called steady, and needs control groups of version 1. So the stand-in and its cases stay.
+**Not in `./check`.** In two whole runs, which both passed, the cluster took 248 s and 275 s of CPU, besides the building of the images. It has run too seldom to be called steady, and needs control groups of version 1. So the stand-in and its cases stay.
