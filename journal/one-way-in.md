@@ -29,3 +29,5 @@
 The JVM still refuses that jar where it refuses any agent, as it always did.
 
 **What we got wrong at first.** `start.so` has the JDK export a package, which uses the JVM's first lambda. That brought back [a failure beside an earlier agent](bugs/earlier-agent-loses-all-lambdas.md), so the classes for handles now load before that call. And `Instrumentation` had loaded some iterators of the JDK that our threads need, which are now on our own list. Existing cases showed both.
+
+`start.so` also opens two environments of JVMTI, where the jar had one, and `Jdk.isWatched` took the second for another agent's. So no instance [loaded a class of `java.base` for a check](bugs/check-loads-jdk-class-before-its-weaver.md), and an entry that named one which only stands in a descriptor waited for good. `OrdinaryJavaIT` showed it. We first suspected the seeder, but both releases' seeders load that class, and only the old instance did. Both environments now count as ours, and both are open before our threads run.

@@ -123,11 +123,12 @@ public final class StartLibrary {
         java.get(GET_MODULE, modules),
         java.get(NEW_STRING, java.text(PACKAGE)),
         java.get(GET_MODULE, start));
-    Word words = java.call(NEW_STRING, library.load(java.p, options));
-    java.call(CALL_STATIC_VOID, agent, java.method(agent, RUN, RUN_TYPE), start, words);
     library.store(java.p, agentClass, java.get(NEW_GLOBAL_REFERENCE, agent));
     // The JVM tells its listeners in the order in which they came, so this one follows all agents.
+    // It comes before our threads do, as Jdk.isWatched takes two environments to be ours.
     listen(java.p, finish);
+    Word words = java.call(NEW_STRING, library.load(java.p, options));
+    java.call(CALL_STATIC_VOID, agent, java.method(agent, RUN, RUN_TYPE), start, words);
     return java.finish();
   }
 

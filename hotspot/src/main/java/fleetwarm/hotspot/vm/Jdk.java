@@ -14,12 +14,18 @@ public final class Jdk {
 
   private static final long AGENTS = Libjvm.symbol(Unexported.JVMTI_ENV_BASE_HEAD_ENVIRONMENT);
 
+  /** Of JVMTI. {@code start.so} opens one to begin our start, and one to finish it. */
+  private static final int OWN_ENVIRONMENTS = 2;
+
   private Jdk() {}
 
   /** Tells whether there is an agent besides us. Its transformer could tell who loads a class. */
   public static boolean isWatched() {
-    long first = Raw.UNSAFE.getLongVolatile(null, AGENTS);
-    return first != 0 && Raw.word(first + Unpublished.AGENT_NEXT) != 0;
+    long environment = Raw.UNSAFE.getLongVolatile(null, AGENTS);
+    for (int i = 0; i < OWN_ENVIRONMENTS && environment != 0; i++) {
+      environment = Raw.word(environment + Unpublished.AGENT_NEXT);
+    }
+    return environment != 0;
   }
 
   /** Loads a class of {@code java.base}, without initializing it. */
