@@ -153,6 +153,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Testing the promises under faults](fault-testing.md)
 - [The independent check](independent-check.md)
 - [Checks in under 20 minutes](faster-checks.md)
+- [The chart on real kubelets](real-kubelets.md)
 - [A sandbox for each job](a-sandbox-for-each-job.md)
 - [Finding unsteady tests](unsteady-tests.md)
 - [Whether the steady twins catch their bugs](steady-twins.md)
