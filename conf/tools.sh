@@ -32,6 +32,13 @@ become_launcher() {
   exec "$1" --environment-of $! "$@"
 }
 
+# Becomes the command in this shell's environment, but without our library in LD_PRELOAD, which would make a tool pass
+# for the service.
+exec_unserved() {
+  [ "$launcher" = script ] || [ -z "${LD_PRELOAD-}" ] || set -- "$home/fleetwarm" --become "$@"
+  exec "$@"
+}
+
 # Becomes the command, in the environment that this process was given.
 become() {
   [ "$launcher" = script ] || become_launcher "$home/fleetwarm" --become "$@"
@@ -85,7 +92,7 @@ find_archive() {
 
 # What is prepared serves every start, so it is made without the options of this one.
 plain_java() (
-  unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
+  unset JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS LD_PRELOAD
   exec nice -n "$niceness" "$java" "@$home/conf/instance.options" "$security" \
     -cp "$home/lib/instance.jar" "$@"
 )
@@ -201,7 +208,7 @@ if [ "${1-}" != java ] && is_listed tool "${1-}"; then
   export MALLOC_ARENA_MAX="${MALLOC_ARENA_MAX:-2}"
   # A node tells a reset from a timeout by the system's words, which this keeps untranslated.
   export LANGUAGE=C
-  start='exec'
+  start=exec_unserved
   run_java node -cp "$home/lib/tools/*" fleetwarm.node.cli.Main "$@"
 fi
 case ${1-} in
@@ -229,7 +236,7 @@ demo | lab)
   # These time instances, which must neither lack the archive nor make it meanwhile.
   find_archive || make_archive </dev/null || echo "fleetwarm: starts will be slower" >&2
   if [ "$1" = lab ]; then shift; fi
-  exec "$java" "@$home/conf/lab.options" "-Dfleetwarm.launcher=$home/fleetwarm" \
+  exec_unserved "$java" "@$home/conf/lab.options" "-Dfleetwarm.launcher=$home/fleetwarm" \
     -cp "$home/lib/tools/*" fleetwarm.lab.Main "$@"
   ;;
 prepare)

@@ -6,7 +6,7 @@
 
 **Cause.** The tools' JVMs inherited the agent and its options.
 
-**Fix.** The agent stays out of a JVM that the launcher has started for a command of ours.
+**Fix.** The launcher starts a command of ours without our library in `LD_PRELOAD`. The agent's own check for such a JVM went with naming the agent by hand. That brought the bug back for a checkout's script, and the case showed it.
 
 **Cost.** None measured.
 
