@@ -16,3 +16,5 @@ The first process of a job reaps all its orphans, so their CPU time counts and n
 - We expected the commands and `javac` to be a large part of the CPU time. In a minute's sample of running cases they were 6% and 8%, and JVMs with the agent 46%. So neither got an archive of classes.
 
 **Cost.** Without root, jobs stay on the machine's network, and so run one at a time.
+
+**The goal of 20 minutes is missed.** The first full run took 33.5 minutes for 1,277 jobs and 663 core-minutes, partly beside other work. Maven took 132 of those, `cluster` 124, and the new areas on JDK 21 took 77. Only less work can help, as by moving the protocol's cases into the simulation.

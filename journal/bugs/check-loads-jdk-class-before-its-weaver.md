@@ -21,4 +21,4 @@ as it does any other.
 | Only intern | 4,065 | 1,691 |
 | Neither, as now beside another agent | 4,011 | 1,721 |
 
-**Test.** `faults/agent/check-loads-jdk-class-before-its-weaver`.
+**Test.** `faults/agent/check-loads-jdk-class-before-its-weaver`. Its last step shows that a check does load the class where there is no other agent.

@@ -15,3 +15,5 @@ A run of all 25 faults on eight cores, partly beside a build, had no loss and no
 **Cost.** None.
 
 **Test.** `faults/deadlines/record-misses-the-deadlines`. `FaultsIT` runs beside other jobs, and so keeps `--no-deadlines`. Its five steps kept the deadlines in one run alone: 0.12 s for a fetch, and 0.87 s for the feed.
+
+**Restored.** The second form was an easier test, and `ONE_SESSION` is gone. With a session for each process, on 32 quiet Intel cores, the case passed three runs of three, whose worst feeds took 0.94, 1.01 and 1.08 s. `faults/deadlines/labs-record-misses-the-deadlines` holds the steps of `FaultsIT` to the deadlines.

@@ -6,7 +6,7 @@
 
 **Cause.** [The clients wait for their threads to start.](record-misses-the-deadlines.md) A run starts about 19,000.
 
-**What was tried.** With one session for nodes and clients the waits are far shorter. A second model judged that an easier test, so the record keeps a session for each process unless `ONE_SESSION` is set.
+**What was tried.** With one session for nodes and clients the waits are far shorter. A second model judged that an easier test, so the record keeps a session for each process.
 
 **What is left to try.** The clients of a process could share idle threads, or ask all nodes from one thread. Neither was built.
 

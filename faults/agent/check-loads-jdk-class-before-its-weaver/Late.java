@@ -31,6 +31,9 @@ public class Late {
       size(new java.util.Stack<Object>());
     }
     System.in.read();
+    if (instrumentation == null) {
+      return;
+    }
     instrumentation.addTransformer(
         new ClassFileTransformer() {
           @Override

@@ -1,6 +1,7 @@
 #!/bin/sh
 # To check a claim the agent loads a class of java.base, so a weaver that the service adds later never sees it.
 . "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
 compile classes "$here/Late.java"
 echo 'Premain-Class: Late' >manifest
 "$bin/jar" cfm late.jar manifest -C classes .
@@ -19,4 +20,9 @@ plain -javaagent:late.jar -cp late.jar Late stacks
 instance Late.size -javaagent:late.jar -cp late.jar Late stacks
 has_code || broken "no cached code ran"
 compare "once the service has loaded the class, the code goes in"
+
+seed -cp late.jar Late busy
+plain -cp late.jar Late calls
+warm Late.size -cp late.jar Late calls
+compare "with no other agent, the check loads the class, and the code goes in"
 finish
