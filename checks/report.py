@@ -5,6 +5,8 @@ from pathlib import Path
 from checks.job import Job, Outcome
 
 MAVEN_TOTALS = re.compile(r"^\[\w+\] Tests run: .* Skipped: \d+$", re.MULTILINE)
+# Maven's list of the tests that failed, which stands far above the end of its output.
+MAVEN_FAILURES = re.compile(r"^\[ERROR\] (?:Failures|Errors): *\n(.*?)^\[ERROR\] Tests run:", re.MULTILINE | re.DOTALL)
 # A job that needs the machine to itself has not had it, if the host took more than this.
 MOST_STOLEN = 0.05
 # What those jobs print for a breach that is no matter of time.
@@ -32,12 +34,21 @@ def output(job: Job, logs: Path) -> str:
     return (logs / f"{job.name}.log").read_text(errors="replace")
 
 
-def one(job: Job, outcome: Outcome, logs: Path) -> None:
+def evidence(printed: str) -> list[str]:
+    """The lines of a failed job's output that say what went wrong."""
+    failures = [line[:300] for tests in MAVEN_FAILURES.findall(printed) for line in tests.splitlines()]
+    return failures[:80] or printed.splitlines()[-80:]
+
+
+def headline(job: Job, outcome: Outcome, logs: Path) -> str:
     took = f"{outcome.cost.wall_s:.0f} s, {outcome.cost.cpu_s:.0f} s of CPU"
     if outcome.stolen >= 0.01:
         took += f", {outcome.stolen:.0%} of the machine's time stolen"
-    line = f"{mark(job, outcome, logs):6} {verdict(outcome):6} {job.area}/{job.name} ({took})"
-    print(line, *MAVEN_TOTALS.findall(output(job, logs)), sep="\n", flush=True)
+    return f"{mark(job, outcome, logs):6} {verdict(outcome):6} {job.area}/{job.name} ({took})"
+
+
+def one(job: Job, outcome: Outcome, logs: Path) -> None:
+    print(headline(job, outcome, logs), *MAVEN_TOTALS.findall(output(job, logs)), sep="\n", flush=True)
 
 
 def summary(outcomes: dict[Job, Outcome], logs: Path) -> bool:
@@ -47,9 +58,9 @@ def summary(outcomes: dict[Job, Outcome], logs: Path) -> bool:
     unfair = [job for job in outcomes if marks[job] == "unfair"]
     reported = [verdict(outcome) for job, outcome in outcomes.items() if marks[job] == "open"]
     for job in unfair + failed:
-        print(f"== {job.name}", *output(job, logs).splitlines()[-80:], sep="\n")
+        print(f"== {job.name}", *evidence(output(job, logs)), sep="\n")
     for job in unfair + failed:
-        one(job, outcomes[job], logs)
+        print(headline(job, outcomes[job], logs))
     print(f"Logs are in {logs}")
     print(
         f"Of the open cases, {reported.count('wrong')} went wrong as expected, {reported.count('right')} were right,",

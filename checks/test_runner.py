@@ -41,6 +41,12 @@ class RunnerTest(unittest.TestCase):
         jobs = self.job("open", "exit 2", is_open=True), self.job("timed", "exit 2", is_enforced=False)
         self.assertEqual(self.summary(*jobs), (False, "0 passed, 1 failed, 1 skipped"))
 
+    def test_evidence_names_mavens_failed_tests_however_much_follows(self):
+        failed = ["[ERROR]   StoreTest.put:12 expected: 1", " but was: 2"]
+        printed = ["[ERROR] Failures: ", *failed, "[ERROR] Tests run: 9, Failures: 1", *["[INFO] more"] * 200]
+        self.assertEqual(report.evidence("\n".join(printed)), failed)
+        self.assertEqual(report.evidence("got: 2\n"), ["got: 2"])
+
     def test_mark_excuses_only_a_job_that_needs_the_machine_and_did_not_get_it(self):
         def mark(is_alone=True, stolen=0.3, status=1, said="BROKEN B7/C5 feed within 2 s"):
             (self.logs / "late.log").write_text(said)
