@@ -15,7 +15,7 @@ seed -XX:Tier4InvocationThreshold=5000 -XX:CompileCommand=quiet '-XX:CompileComm
   -Xlog:nmethod+install:file=installs.log:none:filecount=0 -cp classes Host
 
 count() { awk -v name="fleetwarm.hotspot.$2" '$4 == name { count = $2 } END { print count + 0 }' "$1"; }
-for kind in vm.VmClass 'heritage.Testator$Code'; do
+for kind in vm.VmClass 'heritage.ProfileWriter$Code'; do
   before=$(count before "$kind") after=$(count after "$kind")
   [ "$before" -gt 2000 ] || broken "it never had many of $kind: $(cat seeder.out)"
   echo "$kind: $before with all plugins, and $after with one"

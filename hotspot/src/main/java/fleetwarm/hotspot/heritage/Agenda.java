@@ -25,7 +25,7 @@ final class Agenda {
   private static final long QUIET_NS = 10_000_000_000L;
   private static final long BUSY_CPU_NS = 2_000_000_000L;
 
-  private final Probate probate;
+  private final ProfileMatcher matcher;
   private final Division division;
   private final int salt = new Random().nextInt(BAND);
   private final int hot;
@@ -37,20 +37,20 @@ final class Agenda {
   private long quietSinceNs = System.nanoTime();
   private long cpuAtQuietNs;
 
-  Agenda(Probate probate, Division division) {
-    this.probate = probate;
+  Agenda(ProfileMatcher matcher, Division division) {
+    this.matcher = matcher;
     this.division = division;
-    hot = probate.heritage.hot;
+    hot = matcher.heritage.hot;
   }
 
   /** Finds the methods that are ready with all that they inlined, or have waited long enough. */
   void look(Vm vm, boolean isOver) {
     for (int i = ripe.nextClearBit(0); i < hot; i = ripe.nextClearBit(i + 1)) {
-      if (probate.isReady(i)) {
-        int[] inlined = probate.heritage.inlined(i);
+      if (matcher.isReady(i)) {
+        int[] inlined = matcher.heritage.inlined(i);
         boolean isRipe = areReady(inlined, isOver);
-        if (!isRipe && probate.isOverdue(i, vm)) {
-          probate.hurry(inlined, vm);
+        if (!isRipe && matcher.isOverdue(i, vm)) {
+          matcher.hurry(inlined, vm);
           isRipe = true;
         }
         ripe.set(i, isRipe);
@@ -65,7 +65,7 @@ final class Agenda {
       boolean isFirstPass = !due.isEmpty();
       BitSet from = isFirstPass ? due : deferred;
       int place = from.nextSetBit(0);
-      VmMethod method = probate.method(place ^ salt, vm);
+      VmMethod method = matcher.method(place ^ salt, vm);
       from.clear(place);
       if (method == null || method.codeSize() == 0 || Exclusions.has(method)) {
         continue;
@@ -78,14 +78,14 @@ final class Agenda {
         deferred.set(place);
         return;
       } else {
-        ask(method, probate.heritage.inlined(place ^ salt), vm);
+        ask(method, matcher.heritage.inlined(place ^ salt), vm);
       }
     }
   }
 
   private void ask(VmMethod method, int[] inlined, Vm vm) {
     for (int number : inlined) {
-      VmMethod callee = probate.method(number, vm);
+      VmMethod callee = matcher.method(number, vm);
       if (callee != null) {
         Precedents.add(method, callee);
       }
@@ -96,7 +96,7 @@ final class Agenda {
 
   private boolean areReady(int[] methods, boolean isOver) {
     for (int method : methods) {
-      if (isOver ? probate.isLearning(method) : !probate.isReady(method)) {
+      if (isOver ? matcher.isLearning(method) : !matcher.isReady(method)) {
         return false;
       }
     }
@@ -109,11 +109,11 @@ final class Agenda {
 
   /** Whether code for it would be made from the thin profile of a new or changed method. */
   boolean isTooEarlyFor(VmMethod method) {
-    Integer number = probate.numberOf(method);
+    Integer number = matcher.numberOf(method);
     if (number == null) {
-      return !Marks.has(method, Marks.COLD) && probate.isLearningBusyCode();
+      return !Marks.has(method, Marks.COLD) && matcher.isLearningBusyCode();
     }
-    return number < hot ? !ripe.get(number) : probate.isLearning(number);
+    return number < hot ? !ripe.get(number) : matcher.isLearning(number);
   }
 
   int requests() {

@@ -11,14 +11,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a {@link Bequest} to a method's own profile. It trusts nothing in it: it walks the profile's
+ * Adds a {@link MethodProfile} to a method's own profile. It trusts nothing in it: it walks the profile's
  * real records, and takes for each only what fits that.
  */
 final class Graft {
   /** C2 does not see a receiver that has less than one call in so many. */
   private static final int RARE = 16;
 
-  private final Bequest bequest;
+  private final MethodProfile old;
   private final VmClass holder;
   private final VmProfile profile;
   private final List<VmSite> instructions;
@@ -26,8 +26,8 @@ final class Graft {
   private int nextInstruction;
   private int nextSite;
 
-  Graft(Bequest bequest, VmMethod method, VmProfile profile, Namesakes classes) {
-    this.bequest = bequest;
+  Graft(MethodProfile old, VmMethod method, VmProfile profile, Namesakes classes) {
+    this.old = old;
     this.profile = profile;
     this.classes = classes;
     holder = method.holder;
@@ -35,7 +35,7 @@ final class Graft {
   }
 
   /**
-   * Tells whether the service has linked all the calls that the bequest has seen, and met their
+   * Tells whether the service has linked all the calls that the old profile has seen, and met their
    * usual receivers. Until then C2 would leave those paths to the interpreter.
    */
   boolean isRipe() {
@@ -67,17 +67,17 @@ final class Graft {
       }
     }
     for (VmRecord handler = profile.handlers(); handler.next(); ) {
-      for (Site site : bequest.handlers()) {
+      for (Site site : old.handlers()) {
         handler.addSightings(site.bci() == handler.bci() ? site.sightings() : 0);
       }
     }
-    int[] traps = bequest.traps();
+    int[] traps = old.traps();
     for (int i = 0; i < traps.length; i += 2) {
       if (traps[i] < VmProfile.REASONS) {
         profile.addTraps(traps[i], traps[i + 1]);
       }
     }
-    profile.add(bequest.calls(), bequest.turns());
+    profile.add(old.calls(), old.turns());
   }
 
   private void apply(Site site, VmRecord record) {
@@ -145,7 +145,7 @@ final class Graft {
 
   /** Offsets must be asked for in order, here and in the next. */
   private @Nullable Site siteAt(int bci) {
-    List<Site> sites = bequest.sites();
+    List<Site> sites = old.sites();
     while (nextSite < sites.size() && sites.get(nextSite).bci() < bci) {
       nextSite++;
     }

@@ -31,7 +31,7 @@ public final class Heir {
   private final Estate estate;
   private final Division division;
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
-  private @Nullable Probate probate;
+  private @Nullable ProfileMatcher matcher;
   private @Nullable Agenda agenda;
   public final Respite respite = new Respite();
   private boolean hasHooks;
@@ -64,14 +64,14 @@ public final class Heir {
       if (profiles != null && waits) {
         accept(profiles);
       }
-      if (probate != null && agenda != null) {
-        work(probate, agenda, vm, capturer, wasOver || !waits);
+      if (matcher != null && agenda != null) {
+        work(matcher, agenda, vm, capturer, wasOver || !waits);
       }
     } catch (Redefined e) {
       throw e;
     } catch (RuntimeException unusable) {
       // They are damaged, or this JVM is built otherwise. The seeder does without.
-      probate = null;
+      matcher = null;
       agenda = null;
     }
     if (!hasMoreForC2()) {
@@ -129,7 +129,7 @@ public final class Heir {
     return agenda != null && agenda.isTooEarlyFor(method);
   }
 
-  /** See {@link Probate#addedWork}. */
+  /** See {@link ProfileMatcher#addedWork}. */
   public long addedWork() {
     return addedWork;
   }
@@ -151,34 +151,34 @@ public final class Heir {
     Foresight.install();
     hasHooks = true;
     boolean takesCounts = !profiles.isOfOtherTraffic() && !heritage.age.isOver(nowS());
-    probate = new Probate(heritage, takesCounts);
-    agenda = new Agenda(probate, division);
+    matcher = new ProfileMatcher(heritage, takesCounts);
+    agenda = new Agenda(matcher, division);
     if (takesCounts) {
       respite.grant(true);
       age = new Heritage.Age(heritage.age.countedAtS(), heritage.age.releases() + 1);
     }
   }
 
-  private void work(Probate probate, Agenda agenda, Vm vm, Capturer capturer, boolean isOver) {
+  private void work(ProfileMatcher matcher, Agenda agenda, Vm vm, Capturer capturer, boolean isOver) {
     long nowNs = System.nanoTime();
     // A look would keep the classes that it finds loaded through that collection.
     if (isOver != wasOver || (nowNs - nextLookNs >= 0 && !Marking.isUnderWay())) {
       long cpuNs = CpuTime.ofThreadNs();
-      probate.look(vm, capturer, isOver);
+      matcher.look(vm, capturer, isOver);
       agenda.look(vm, isOver);
-      boolean isNeeded = !isOver && (probate.inherited > inherited || agenda.requests() > requests);
+      boolean isNeeded = !isOver && (matcher.inherited > inherited || agenda.requests() > requests);
       long pauseNs = (isNeeded ? WHILE_NEEDED : OTHERWISE) * (CpuTime.ofThreadNs() - cpuNs);
       nextLookNs = nowNs + Math.max(LEAST_PAUSE_NS, pauseNs);
       endNs = wasOver ? endNs : nowNs + LINGER_NS;
       wasOver = isOver;
-      inherited = probate.inherited;
-      changed = probate.changed;
+      inherited = matcher.inherited;
+      changed = matcher.changed;
       requests = agenda.requests();
-      addedWork = probate.addedWork;
+      addedWork = matcher.addedWork;
     }
     agenda.feed(vm);
     if (wasOver && nowNs - endNs >= 0) {
-      this.probate = null;
+      this.matcher = null;
       this.agenda = null;
     }
   }

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A seeder's profiles as they travel: a table of classes, and a {@link Bequest} for each method,
+ * A seeder's profiles as they travel: a table of classes, and a {@link MethodProfile} for each method,
  * the hottest first. They stay encoded, and reading one can throw {@link MalformedException}.
  */
 final class Heritage {
@@ -60,7 +60,7 @@ final class Heritage {
     in.expectEnd();
   }
 
-  /** Takes each method's {@link Bequest#encode}. */
+  /** Takes each method's {@link MethodProfile#encode}. */
   static byte[] encode(
       Age age, List<Name> classes, List<Hidden> hidden, int hot, List<byte[]> methods) {
     ByteWriter out = new ByteWriter().u8(VERSION).unsigned(age.countedAtS).unsigned(age.releases);
@@ -98,11 +98,11 @@ final class Heritage {
   int[] inlined(int method) {
     ByteReader in = reader(method);
     var unusedHolder = in.unsigned();
-    return Bequest.readInlined(in, starts.length);
+    return MethodProfile.readInlined(in, starts.length);
   }
 
-  Bequest bequest(int method) {
-    return Bequest.decode(reader(method), classes.length, starts.length);
+  MethodProfile profile(int method) {
+    return MethodProfile.decode(reader(method), classes.length, starts.length);
   }
 
   private ByteReader reader(int method) {

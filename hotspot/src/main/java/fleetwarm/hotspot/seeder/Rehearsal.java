@@ -6,7 +6,7 @@ public final class Rehearsal {
 
   /** On this thread. The setup hears if this JVM is unable to seed. The hooks stay in. */
   public static void run(Seeder.Setup setup, Runnable wake) {
-    Reader reader = new Reader(setup, wake);
+    CompileReader reader = new CompileReader(setup, wake);
     reader.finish(0);
     reader.run();
   }

@@ -63,7 +63,7 @@ public final class Seeder implements Role, Observer<World> {
   private final Setup setup;
   private final Sharing<World> sharing;
   private final Standing standing;
-  private final Reader reader;
+  private final CompileReader reader;
   private final Thread thread;
   private final Witness witness;
   private final ChildJvms children;
@@ -85,7 +85,7 @@ public final class Seeder implements Role, Observer<World> {
     sharing =
         Sharing.start(
             Ledger.ofLastingClaims(unread, new JvmClaims()), this, wiring, System.nanoTime());
-    reader = new Reader(setup, wiring.wake());
+    reader = new CompileReader(setup, wiring.wake());
     thread = new Thread(reader, "fleetwarm-reader");
     thread.setDaemon(true);
     thread.start();
@@ -126,7 +126,7 @@ public final class Seeder implements Role, Observer<World> {
     }
     // Read first, so that the entries of that drain are published by the time it counts.
     boolean isDrained = askedToDrain && !reader.drains;
-    for (Reader.Finished next = reader.poll(); next != null; next = reader.poll()) {
+    for (CompileReader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
     }
     if (nowNs - nextReportNs >= 0) {
@@ -198,7 +198,7 @@ public final class Seeder implements Role, Observer<World> {
   }
 
   /** A pack starts with the hottest entries, and a boot needs first what was compiled first. */
-  private void publish(Reader.Finished finished, long nowNs) {
+  private void publish(CompileReader.Finished finished, long nowNs) {
     String routine = finished.entry().routine().toString();
     int number = sharing.number(routine);
     if (published.get(number)
@@ -223,7 +223,7 @@ public final class Seeder implements Role, Observer<World> {
   /** It comes first in a pack, as it says where the code is to go. */
   private void publish(@Nullable HeatMap map, long nowNs) {
     if (map != null) {
-      reader.testator.hear(map);
+      reader.profileWriter.hear(map);
       int number = sharing.number(HeatMap.ROUTINE);
       int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
       sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);

@@ -2,7 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.heritage.Heir;
-import fleetwarm.hotspot.heritage.Testator;
+import fleetwarm.hotspot.heritage.ProfileWriter;
 import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
@@ -31,7 +31,7 @@ final class Sweep {
   /** C1's code for a method that C2 could not improve. */
   private static final int TRIVIAL_LEVEL = 1;
 
-  private static final long LUKEWARM = Testator.LUKEWARM;
+  private static final long LUKEWARM = ProfileWriter.LUKEWARM;
   private static final int MANY_METHODS = 200;
   private static final int BATCH = 32;
 

@@ -15,8 +15,8 @@ class HeritageTest {
   private static final Site CALL =
       new Site(7, 1, 3, new int[] {2}, new int[] {1, 512, 0, 64}, new int[] {9, 2});
   private static final Site HANDLER = new Site(20, 2, 0, new int[0], new int[0], new int[0]);
-  private static final Bequest ADD =
-      new Bequest(
+  private static final MethodProfile ADD =
+      new MethodProfile(
           0,
           -5,
           77,
@@ -39,7 +39,7 @@ class HeritageTest {
   void encode_andRead_givesTheSame() {
     Heritage read = new Heritage(BYTES);
 
-    assertThat(read.bequest(0)).usingRecursiveComparison().isEqualTo(ADD);
+    assertThat(read.profile(0)).usingRecursiveComparison().isEqualTo(ADD);
     assertThat(read.name(1)).isEqualTo(new ClassName("app", "Item"));
     assertThat(read.hidden).containsExactly(new Hidden(1, "RATE"));
     assertThat(read.age).isEqualTo(new Age(1_000, 2));
@@ -53,12 +53,12 @@ class HeritageTest {
           Heritage read = new Heritage(bytes);
           read.hidden.forEach(field -> assertThat(field.holder()).isLessThan(read.classes()));
           for (int i = 0; i < read.methods(); i++) {
-            Bequest bequest = read.bequest(i);
-            assertThat(read.name(bequest.holder())).isNotNull();
+            MethodProfile old = read.profile(i);
+            assertThat(read.name(old.holder())).isNotNull();
             for (int inlined : read.inlined(i)) {
               assertThat(read.holder(inlined)).isLessThan(read.classes());
             }
-            bequest.sites().forEach(site -> assertThat(site.total()).isNotNegative());
+            old.sites().forEach(site -> assertThat(site.total()).isNotNegative());
           }
         });
   }

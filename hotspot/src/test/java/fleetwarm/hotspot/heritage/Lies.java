@@ -24,7 +24,7 @@ public final class Lies {
   private byte[] tell() {
     List<Name> classes = IntStream.range(0, truth.classes()).mapToObj(truth::name).toList();
     List<byte[]> methods =
-        IntStream.range(0, truth.methods()).mapToObj(i -> of(truth.bequest(i)).encode()).toList();
+        IntStream.range(0, truth.methods()).mapToObj(i -> of(truth.profile(i)).encode()).toList();
     List<Heritage.Hidden> hidden = new ArrayList<>();
     for (Heritage.Hidden field : truth.hidden) {
       hidden.add(new Heritage.Hidden(classNear(field.holder()), field.name()));
@@ -32,13 +32,13 @@ public final class Lies {
     return Heritage.encode(truth.age, classes, hidden, methods.size(), methods);
   }
 
-  private Bequest of(Bequest real) {
+  private MethodProfile of(MethodProfile real) {
     int[] traps = new int[2 * random.nextInt(4)];
     for (int i = 0; i < traps.length; i += 2) {
       traps[i] = random.nextInt(80);
       traps[i + 1] = count(1);
     }
-    return new Bequest(
+    return new MethodProfile(
         real.holder(),
         real.key(),
         real.meaning(),

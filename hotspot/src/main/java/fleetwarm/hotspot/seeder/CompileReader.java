@@ -4,7 +4,7 @@ import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.heritage.Heir;
-import fleetwarm.hotspot.heritage.Testator;
+import fleetwarm.hotspot.heritage.ProfileWriter;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
@@ -31,7 +31,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The thread that takes each record from the tap, and makes an entry of it or steers C2. */
-final class Reader implements Runnable {
+final class CompileReader implements Runnable {
   /**
    * An entry, HotSpot's number for its compile, its place in a pack, and whether another cohort's
    * entry is as good.
@@ -54,7 +54,7 @@ final class Reader implements Runnable {
   private static final int MANY_UNLOADED = 1000;
 
   final Heir heir;
-  final Testator testator;
+  final ProfileWriter profileWriter;
   final Refusals refusals = new Refusals();
   final AtomicLong compiles = new AtomicLong();
   final AtomicLong busyNs = new AtomicLong();
@@ -92,11 +92,11 @@ final class Reader implements Runnable {
   private volatile long finishByNs;
   private volatile @Nullable Tap opened;
 
-  Reader(Seeder.Setup setup, Runnable wake) {
+  CompileReader(Seeder.Setup setup, Runnable wake) {
     this.setup = setup;
     this.wake = wake;
     heir = new Heir(setup.estate(), setup.division());
-    testator = new Testator(setup.estate());
+    profileWriter = new ProfileWriter(setup.estate());
   }
 
   /** Whether it is still profiling, or has yet to ask for some of the code. */
@@ -213,7 +213,7 @@ final class Reader implements Runnable {
           Stage stage = schedule.stage();
           boolean hasHadAllHot = profiling.phase() == Phase.SETTLED && stage != Stage.HOT;
           if (heir.hasWaited() && hasHadAllHot && !isCutShort) {
-            testator.bequeath(session.vm, session.capturer, heir, stage == Stage.DONE);
+            profileWriter.writeIfBetter(session.vm, session.capturer, heir, stage == Stage.DONE);
           }
           hasMoreToCome = stage != Stage.DONE || profiling.phase() != Phase.SETTLED;
           isProfiling = profiling.phase() == Phase.PROFILING;
@@ -265,7 +265,7 @@ final class Reader implements Runnable {
   }
 
   private Session withoutUnloaded(Session session, Schedule schedule) {
-    unloaded += testator.forgetUnloaded(session.vm);
+    unloaded += profileWriter.forgetUnloaded(session.vm);
     if (unloaded < MANY_UNLOADED) {
       return session;
     }
@@ -328,7 +328,7 @@ final class Reader implements Runnable {
             new Finished(
                 entry, compilation.id(), schedule.debuts.placeOf(compilation), anyCodeWillDo));
         heir.hear(method);
-        testator.hear(compilation, entry, isLukewarm);
+        profileWriter.hear(compilation, entry, isLukewarm);
         refusals.shared(method.toString());
         NanChecks.tryVectorsIn(method);
       }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings each method of a {@link Heritage} to where C2 can use its profile: to be <em>ready</em>.
  */
-final class Probate {
+final class ProfileMatcher {
   /** A method that has had this part of its former calls waits no longer for a rare path. */
   private static final int PATIENCE = 8;
 
@@ -40,7 +40,7 @@ final class Probate {
   private final BitSet grafted = new BitSet();
 
   /** Unless it {@code takesCounts}, every method is profiled anew, for the whole wait. */
-  Probate(Heritage heritage, boolean takesCounts) {
+  ProfileMatcher(Heritage heritage, boolean takesCounts) {
     this.heritage = heritage;
     this.takesCounts = takesCounts;
     ids = new long[heritage.methods()];
@@ -95,7 +95,7 @@ final class Probate {
   /** Tells whether a ready method has had twice the calls after which it would wait no more. */
   boolean isOverdue(int number, Vm vm) {
     VmMethod method = method(number, vm);
-    int former = heritage.bequest(number).calls();
+    int former = heritage.profile(number).calls();
     return method == null
         || MethodState.callsOf(method) - (grafted.get(number) ? former : 0)
             >= 2L * callsAnew(former);
@@ -117,17 +117,17 @@ final class Probate {
     if (holder == null) {
       return;
     }
-    Bequest bequest = heritage.bequest(number);
-    VmMethod method = ids[number] != 0 ? method(number, vm) : find(bequest.key(), holder);
+    MethodProfile old = heritage.profile(number);
+    VmMethod method = ids[number] != 0 ? method(number, vm) : find(old.key(), holder);
     VmProfile profile = method == null ? null : VmProfile.of(method);
     if (method == null || profile == null) {
       ready.set(number, method == null);
       return;
     }
     if (ids[number] == 0) {
-      if (method.bytecode().meaning() != bequest.meaning()) {
+      if (method.bytecode().meaning() != old.meaning()) {
         anew.set(number);
-        busyAnew.set(number, bequest.calls() >= CALLS_ANEW);
+        busyAnew.set(number, old.calls() >= CALLS_ANEW);
         changed++;
       }
       ids[number] = method.id();
@@ -136,22 +136,22 @@ final class Probate {
       } else {
         Marks.set(profile, Marks.COLD, Marks.COLD);
       }
-      Marks.set(profile, Marks.CODE_BYTES, bequest.codeBytes());
+      Marks.set(profile, Marks.CODE_BYTES, old.codeBytes());
     }
     long calls = MethodState.callsOf(method);
     if (!takesCounts || anew.get(number)) {
-      ready.set(number, takesCounts ? calls >= callsAnew(bequest.calls()) : isOver);
+      ready.set(number, takesCounts ? calls >= callsAnew(old.calls()) : isOver);
       return;
     }
-    Graft graft = new Graft(bequest, method, profile, classes);
-    if (isOver || calls >= callsAnew(bequest.calls()) || graft.isRipe()) {
+    Graft graft = new Graft(old, method, profile, classes);
+    if (isOver || calls >= callsAnew(old.calls()) || graft.isRipe()) {
       ready.set(number);
       grafted.set(number);
       graft.apply();
       Marks.set(profile, Marks.GRAFTED, Marks.GRAFTED);
       inherited++;
       boolean isOfTheJdk = holder.mirror().getClassLoader() == null;
-      addedWork += isOfTheJdk ? 0 : (long) bequest.calls() + bequest.turns();
+      addedWork += isOfTheJdk ? 0 : (long) old.calls() + old.turns();
     }
   }
 

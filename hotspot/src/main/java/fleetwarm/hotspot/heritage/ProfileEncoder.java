@@ -17,7 +17,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One writing of a {@link Heritage}. It names only what an entry could. */
-final class Will {
+final class ProfileEncoder {
   private static final int UNNAMED = -1;
 
   private final Capturer capturer;
@@ -30,14 +30,14 @@ final class Will {
   private final List<Heritage.Hidden> hidden = new ArrayList<>();
   private final List<byte[]> methods = new ArrayList<>();
 
-  Will(Class<?>[] all, Capturer capturer) {
+  ProfileEncoder(Class<?>[] all, Capturer capturer) {
     this.capturer = capturer;
     for (Class<?> type : all) {
       loaded.put(VmClass.addressOf(type), type);
     }
   }
 
-  /** The method must have a routine and a profile. See {@link Bequest}. */
+  /** The method must have a routine and a profile. See {@link MethodProfile}. */
   void add(VmMethod method, int codeBytes, int[] inlined) {
     VmProfile profile = Objects.requireNonNull(VmProfile.of(method));
     int[] traps = new int[2 * VmProfile.REASONS];
@@ -49,7 +49,7 @@ final class Will {
       }
     }
     methods.add(
-        new Bequest(
+        new MethodProfile(
                 numberOf(method.holder),
                 method.key(),
                 method.bytecode().meaning(),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * entries or lukewarm, and name only classes that an entry could. They do tell more than its code:
  * rare receivers, counts, and methods whose code was refused.
  */
-public final class Testator {
+public final class ProfileWriter {
   /**
    * A method's last entry. Addresses are only compared, so one that has gone stale does no harm.
    *
@@ -46,7 +46,7 @@ public final class Testator {
   public static final long LUKEWARM = 200;
 
   /** Each takes room in the build's quota. */
-  private static final int MOST_WILLS = 4;
+  private static final int MOST_WRITES = 4;
 
   /** This map is of 24,000 samples. An heir is done long before, when much hot code is unseen. */
   private static final int RIPE_MAP = 5;
@@ -62,11 +62,11 @@ public final class Testator {
   private LongMap<Code> codes = new LongMap<>();
   private volatile @Nullable HeatMap heat;
   private final AtomicInteger maps = new AtomicInteger();
-  private int wills;
-  private int methodsAtWill;
-  private int mapsAtWill;
+  private int writes;
+  private int methodsAtWrite;
+  private int mapsAtWrite;
 
-  public Testator(Estate estate) {
+  public ProfileWriter(Estate estate) {
     this.estate = estate;
   }
 
@@ -107,12 +107,12 @@ public final class Testator {
    *
    * @param isComplete whether it has had the lukewarm too
    */
-  public void bequeath(Vm vm, Capturer capturer, Heir heir, boolean isComplete) {
+  public void writeIfBetter(Vm vm, Capturer capturer, Heir heir, boolean isComplete) {
     int drawn = maps.get();
     HeatMap map = heat;
-    boolean hasBetterMap = mapsAtWill < (drawn < RIPE_MAP ? Math.min(drawn, 1) : RIPE_MAP);
-    boolean hasGrown = isComplete && codes.size() > methodsAtWill + methodsAtWill / 8;
-    if (wills == MOST_WILLS || !(hasGrown || hasBetterMap)) {
+    boolean hasBetterMap = mapsAtWrite < (drawn < RIPE_MAP ? Math.min(drawn, 1) : RIPE_MAP);
+    boolean hasGrown = isComplete && codes.size() > methodsAtWrite + methodsAtWrite / 8;
+    if (writes == MOST_WRITES || !(hasGrown || hasBetterMap)) {
       return;
     }
     Class<?>[] all = vm.loadedClasses();
@@ -125,19 +125,19 @@ public final class Testator {
     List<VmMethod> methods = hottestFirst(methodsOf(classes, capturer), map);
     byte[] bytes;
     do {
-      Will will = new Will(all, capturer);
+      ProfileEncoder encoder = new ProfileEncoder(all, capturer);
       for (VmClass type : classes) {
-        will.addHiddenStatics(type);
+        encoder.addHiddenStatics(type);
       }
-      bytes = write(methods, map, will, heir.age());
+      bytes = write(methods, map, encoder, heir.age());
       methods = methods.subList(0, methods.size() * 3 / 4);
     } while (bytes.length > Estate.MOST_BYTES && !methods.isEmpty());
     if (bytes.length <= Estate.MOST_BYTES) {
       estate.leave(bytes);
     }
-    wills++;
-    methodsAtWill = codes.size();
-    mapsAtWill = drawn;
+    writes++;
+    methodsAtWrite = codes.size();
+    mapsAtWrite = drawn;
   }
 
   private List<VmMethod> methodsOf(List<VmClass> classes, Capturer capturer) {
@@ -177,7 +177,7 @@ public final class Testator {
     return sorted;
   }
 
-  private byte[] write(List<VmMethod> methods, @Nullable HeatMap map, Will will, Heritage.Age age) {
+  private byte[] write(List<VmMethod> methods, @Nullable HeatMap map, ProfileEncoder encoder, Heritage.Age age) {
     LongMap<Integer> numbers = new LongMap<>();
     for (int i = 0; i < methods.size(); i++) {
       numbers.put(methods.get(i).address, i);
@@ -195,15 +195,15 @@ public final class Testator {
           inHotCode.set(number);
         }
       }
-      will.add(methods.get(hot), code.bytes, Arrays.copyOf(inlined, size));
+      encoder.add(methods.get(hot), code.bytes, Arrays.copyOf(inlined, size));
     }
     for (int i = hot; i < methods.size(); i++) {
       VmMethod method = methods.get(i);
       int own = codeOf(method).bytes;
       int bytes = own > 0 ? own : Marks.get(method, Marks.CODE_BYTES);
-      will.add(method, inHotCode.get(i) ? 0 : bytes, new int[0]);
+      encoder.add(method, inHotCode.get(i) ? 0 : bytes, new int[0]);
     }
-    return will.seal(age, hot);
+    return encoder.seal(age, hot);
   }
 
   private boolean isHot(VmMethod method, @Nullable HeatMap map) {

@@ -17,7 +17,7 @@ import java.util.List;
  * @param traps pairs of a reason and its count
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Bequest(
+record MethodProfile(
     int holder,
     int key,
     int meaning,
@@ -43,13 +43,13 @@ record Bequest(
     return out.toByteArray();
   }
 
-  static Bequest decode(ByteReader in, int classes, int methods) {
+  static MethodProfile decode(ByteReader in, int classes, int methods) {
     int holder = in.below(classes);
     int[] inlined = readInlined(in, methods);
     int key = (int) in.signed();
     int meaning = (int) in.signed();
     int codeBytes = in.below(Integer.MAX_VALUE);
-    return new Bequest(
+    return new MethodProfile(
         holder,
         key,
         meaning,
