@@ -11,6 +11,6 @@ just then, 3 of 6 runs were refused, each at a count of five in `-Xlog:gc=debug`
 
 **Cost.** A service that really thrashes gets the limit's error a few collections later.
 
-**Limits.** A failure of ours before the gate's thread has noticed still counts, until the next collection.
+**Replaced.** A failure of ours before the gate's thread had noticed still counted, so [a hook took this fix's place](second-tries-use-up-the-overhead-limit.md).
 
 **Test.** `faults/agent/agent-uses-up-the-overhead-limit`, in which `GCTimeLimit=0` takes the clock out.

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.OverheadLimit;
 import fleetwarm.hotspot.vm.VmCode;
 import java.util.List;
 
@@ -52,6 +53,7 @@ final class FailedAllocations {
     Word object = p.call(original, p.argument(0), p.argument(1), p.argument(2));
     p.jumpIfZero(p.load(thread, EXCEPTION), done);
     p.store(thread, EXCEPTION, Word.ZERO);
+    OverheadLimit.liftForNextCollection(p);
     Word removed = p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4);
     p.jumpUnlessZero(removed, hasRemovedObjects);
     p.call(Libjvm.symbol(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME), thread);
@@ -60,7 +62,9 @@ final class FailedAllocations {
     p.give(object);
 
     p.mark(hasRemovedObjects);
-    p.jumpUnlessZero(p.call(restoreObjects, thread, frame), done);
+    Word hadRoom = p.call(restoreObjects, thread, frame);
+    OverheadLimit.liftForNextCollection(p);
+    p.jumpUnlessZero(hadRoom, done);
     // With no room for them, the allocation fails once more and throws from here.
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.mark(usual);

@@ -35,10 +35,9 @@ public final class OwnRequests {
     Raw.UNSAFE.putLongVolatile(null, SPARES_C2, spares && OwnCode.hasC1() ? 1 : 0);
   }
 
-  /** For the threads in this group, and for good. It also puts {@link OwnCode}'s rules in force. */
-  public static void filter(ThreadGroup own) {
+  /** For the threads that this function calls ours, and for good. It also puts {@link OwnCode}'s rules in force. */
+  public static void filter(long isOwnThread) {
     long original = Detours.callee(Hook.POLICY_REQUEST);
-    long isOwnThread = isIn(own);
     Procedure p = new Procedure();
     Label ask = p.label();
     Label unmapped = p.label();
@@ -61,27 +60,6 @@ public final class OwnRequests {
     p.passTo(original);
     new Detours().redirect(Hook.POLICY_REQUEST, p.finish());
     OwnCode.compileEarly();
-  }
-
-  /** Assembles a function that tells whether a thread is in the group. */
-  private static long isIn(ThreadGroup own) {
-    Procedure p = new Procedure();
-    Label no = p.label();
-    Word asker = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), p.argument(0));
-    p.jumpIfZero(asker, no);
-    Word group = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), asker);
-    p.jumpIf(group, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(own))), no);
-    p.give(Word.ONE);
-    p.mark(no);
-    p.give(Word.ZERO);
-    return p.finish();
-  }
-
-  /** A global one, for good. */
-  private static long handleOf(Object object) {
-    Procedure p = new Procedure();
-    p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
-    return Native.run(p.finish(), object, null, 0, 0);
   }
 
   /** Looks each {@code Lname;} of the descriptor up, among what the method's loader has given. */

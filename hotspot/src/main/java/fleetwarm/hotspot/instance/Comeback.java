@@ -23,7 +23,6 @@ final class Comeback {
   private final Instance instance;
   private final Monitor monitor;
   private final Measuring measuring;
-  private final OverheadLimit limit;
   private final NativeMemory memory = new NativeMemory();
   private @Nullable ClientTransport started;
   private boolean mayHaveCode;
@@ -32,7 +31,6 @@ final class Comeback {
     this.instance = instance;
     this.monitor = monitor;
     this.measuring = measuring;
-    limit = instance.room.limit();
   }
 
   /**
@@ -61,7 +59,6 @@ final class Comeback {
         }
         return;
       } catch (OutOfMemoryError e) {
-        limit.lift();
         if (options.seed) {
           throw e;
         }
@@ -110,7 +107,7 @@ final class Comeback {
     Work work = new Work(instance, options, build, transport, memory, volunteer);
     started = transport;
     mayHaveCode = !options.seed;
-    work.run(monitor, measuring, limit);
+    work.run(monitor, measuring);
   }
 
   private void dropCode() {

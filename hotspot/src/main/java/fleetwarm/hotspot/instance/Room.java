@@ -8,7 +8,6 @@ import fleetwarm.hotspot.vm.VmFlags;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import jdk.internal.misc.VM;
-import org.jspecify.annotations.Nullable;
 
 /** The memory that the agent needs beside the service's. */
 final class Room {
@@ -27,7 +26,6 @@ final class Room {
 
   private final Runtime runtime = Runtime.getRuntime();
   private final Instance instance;
-  private @Nullable OverheadLimit limit;
 
   Room(Instance instance) {
     this.instance = instance;
@@ -65,14 +63,6 @@ final class Room {
     }
   }
 
-  /** For the gate's thread to lift when it meets a full heap. {@link #await} restores it. */
-  OverheadLimit limit() {
-    if (limit == null) {
-      limit = new OverheadLimit();
-    }
-    return limit;
-  }
-
   /**
    * Waits so long at least, and until the heap has room. Returns false if the JVM exits first.
    *
@@ -86,8 +76,7 @@ final class Room {
 
   private boolean await(long leastNs, long firstTryNs) {
     long tryNs = firstTryNs;
-    try {
-      for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
+for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
         var unused = Thread.interrupted();
         long waitedNs = System.nanoTime() - startNs;
         if (waitedNs >= leastNs && hasHeap()) {
@@ -97,15 +86,9 @@ final class Room {
           if (canAllocate()) {
             return true;
           }
-        } else if (waitedNs >= SETTLE_NS && limit != null && limit.isLifted()) {
-          // If it takes a collection, that resets the count.
-          var unusedRoom = canAllocate();
         }
-      }
-      return false;
-    } finally {
-      restoreLimit();
-    }
+}
+return false;
   }
 
   /** The same for a heap that has not been full. It allocates nothing. */
@@ -113,20 +96,11 @@ final class Room {
     return await(leastNs, 0);
   }
 
-  private boolean canAllocate() {
+  private static boolean canAllocate() {
     try {
-      limit().lift();
       return new byte[HEAP_BYTES].length > 0;
     } catch (OutOfMemoryError stillFull) {
       return false;
-    } finally {
-      restoreLimit();
-    }
-  }
-
-  private void restoreLimit() {
-    if (limit != null) {
-      limit.restore();
     }
   }
 

@@ -75,7 +75,7 @@ final class Work implements Monitor.Source {
         standing);
   }
 
-  void run(Monitor monitor, Measuring measuring, OverheadLimit limit) throws InterruptedException {
+  void run(Monitor monitor, Measuring measuring) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     MemoryGuard guard = seeds ? new MemoryGuard(role, standing) : null;
     try {
@@ -107,9 +107,6 @@ final class Work implements Monitor.Source {
           volunteer.finish(role, standing);
         }
       }
-    } catch (OutOfMemoryError e) {
-      limit.lift(); // Closing fails several times more.
-      throw e;
     } finally {
       role.close();
       try {

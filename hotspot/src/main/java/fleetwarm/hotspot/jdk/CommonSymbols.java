@@ -355,6 +355,8 @@ public class CommonSymbols {
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
   public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
   public static final String VM_EXIT_VM_EXITED = "_ZN7VM_Exit10_vm_exitedE";
+  public static final String VM_G1_COLLECT_DOIT = "_ZN25VM_G1CollectForAllocation4doitEv";
+  public static final String VM_G1_COLLECT_VTABLE = "_ZTV25VM_G1CollectForAllocation";
   public static final String VM_VERSION_CPUID_INFO = "_ZN10VM_Version11_cpuid_infoE";
   public static final String VM_VERSION_FEATURES_NAMES = "_ZN10VM_Version15_features_namesE";
   public static final String Z_ARGUMENTS_CREATE_HEAP = "_ZN10ZArguments11create_heapEv";

@@ -159,6 +159,7 @@ public final class Holds {
     p.jumpUnlessZero(count(p, OPEN), waits);
     // A hold may slip in, but not again and again: a try takes whole collections.
     p.set(naps, p.shift(naps, -4));
+    OverheadLimit.liftForNextCollection(p);
     p.jump(attempt);
 
     p.mark(done);

@@ -29,6 +29,7 @@ public final class Description {
 
     public static final int THREAD_FAILS_UNREPORTED = 0x48A;
     public static final int THREAD_RESOURCE_AREA = 0x320;
+    public static final int OPERATION_CALLER = 0x8;
     public static final int ARENA_SIZE = 0x28;
     public static final int ARENA_CHUNK = 0x10;
     public static final int ARENA_TOP = 0x18;
@@ -384,6 +385,8 @@ public final class Description {
         "_ZN16SystemDictionary28find_instance_or_array_klassEP6ThreadP6Symbol6HandleS4_";
     public static final String TENURED_GENERATION_POOL_GET_MEMORY_USAGE =
         "_ZN14GenerationPool16get_memory_usageEv";
+    public static final String VM_PARALLEL_COLLECT_DOIT = "_ZN29VM_ParallelGCFailedAllocation4doitEv";
+    public static final String VM_PARALLEL_COLLECT_VTABLE = "_ZTV29VM_ParallelGCFailedAllocation";
 
     private Unexported() {}
   }

@@ -33,6 +33,7 @@ public final class Description {
 
     public static final int THREAD_FAILS_UNREPORTED = 0x55C;
     public static final int THREAD_RESOURCE_AREA = 0x400;
+    public static final int OPERATION_CALLER = 0x8;
     public static final int ARENA_SIZE = 0x8;
     public static final int ARENA_CHUNK = 0x18;
     public static final int ARENA_TOP = 0x20;
@@ -409,6 +410,8 @@ public final class Description {
         "_ZN16SystemDictionary28find_instance_or_array_klassEP6ThreadP6Symbol6Handle";
     public static final String TENURED_GENERATION_POOL_GET_MEMORY_USAGE =
         "_ZN21TenuredGenerationPool16get_memory_usageEv";
+    public static final String VM_PARALLEL_COLLECT_DOIT = "_ZN31VM_ParallelCollectForAllocation4doitEv";
+    public static final String VM_PARALLEL_COLLECT_VTABLE = "_ZTV31VM_ParallelCollectForAllocation";
 
     private Unexported() {}
   }

@@ -1,0 +1,35 @@
+package fleetwarm.hotspot.vm;
+
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+
+/** Lets the VM's own code tell whose a thread is. */
+public final class ThreadGroups {
+  private ThreadGroups() {}
+
+  /** Assembles a function that tells whether a {@code JavaThread} is in the group. */
+  public static long isIn(ThreadGroup group) {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Word thread = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), p.argument(0));
+    p.jumpIfZero(thread, no);
+    Word its = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), thread);
+    p.jumpIf(its, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(group))), no);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** A global one, for good. */
+  private static long handleOf(Object object) {
+    Procedure p = new Procedure();
+    p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
+    return Native.run(p.finish(), object, null, 0, 0);
+  }
+}
