@@ -40,7 +40,7 @@ final class Advice {
     words = digests(allWords);
   }
 
-  private static boolean isCopiedFrom(String entry) {
+  static boolean isCopiedFrom(String entry) {
     return (entry.contains("Advice") || entry.contains("Template"))
         && entry.contains(".class")
         && !entry.contains("net/bytebuddy/");
@@ -70,7 +70,7 @@ final class Advice {
     return digests;
   }
 
-  private static long digest(String text) {
+  static long digest(String text) {
     long digest = 1;
     for (int i = 0; i < text.length(); i++) {
       digest = (digest + text.charAt(i)) * 0x9e3779b97f4a7c15L;

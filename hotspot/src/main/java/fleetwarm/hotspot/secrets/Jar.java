@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds a jar's entries by name, at eight bytes of heap an entry. */
 final class Jar {
   private static final String VERSIONS = "META-INF/versions/";
+  private static final String HIDDEN_CLASS = ".classdata";
   private static final int PIECE_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 256;
 
@@ -23,6 +24,9 @@ final class Jar {
 
   /** A byte more of each hash, which spares most reads of other entries. */
   private final byte[] marks;
+
+  /** The top folders with classes that a suffix hides from the class path, as agents do. */
+  private final List<String> hidingPlaces = new ArrayList<>(0);
 
   private boolean hasVersions;
   private @Nullable Boolean mayTravel;
@@ -39,15 +43,34 @@ final class Jar {
     marks = new byte[places.length];
     try (Entries entry = zip.entries(PIECE_BYTES)) {
       for (; count > 0 && entry.advance(); count--) {
-        int slot = firstSlot(entry.name());
+        String name = entry.name();
+        int slot = firstSlot(name);
         while (places[slot] != 0) {
           slot = (slot + 1) % places.length;
         }
         places[slot] = (int) entry.place() + 1;
-        marks[slot] = (byte) entry.name().hashCode();
-        hasVersions |= entry.name().startsWith(VERSIONS);
+        marks[slot] = (byte) name.hashCode();
+        hasVersions |= name.startsWith(VERSIONS);
+        if (name.endsWith(HIDDEN_CLASS)) {
+          addHidingPlace(name.substring(0, name.indexOf('/') + 1));
+        }
       }
     }
+  }
+
+  private void addHidingPlace(String folder) {
+    if (!hidingPlaces.contains(folder)) {
+      hidingPlaces.add(folder);
+    }
+  }
+
+  /** The entries that may hold a class, given its internal name. */
+  List<String> entriesFor(String className) {
+    List<String> entries = new ArrayList<>(List.of(className + ".class"));
+    for (String folder : hidingPlaces) {
+      entries.add(folder + className + HIDDEN_CLASS);
+    }
+    return entries;
   }
 
   /** Tells whether it is the build's or a plugin. Takes the file that it was made of. */

@@ -45,15 +45,16 @@ final class Originals {
    */
   @Nullable ParsedClass inAgentJars(String name) {
     for (File agent : files.agentJars()) {
-      for (String entry : List.of(name + ".class", "inst/" + name + ".classdata")) {
-        try {
+      try {
+        Jar jar = jarAt(agent, "");
+        for (String entry : jar == null ? List.of(name + ".class") : jar.entriesFor(name)) {
           ParsedClass found = named(name, read(new Location(agent, ""), entry, false));
           if (found != null) {
             return found;
           }
-        } catch (IOException e) {
-          break;
         }
+      } catch (IOException e) {
+        // It vouches for nothing.
       }
     }
     return null;

@@ -17,6 +17,7 @@ import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
@@ -126,6 +127,13 @@ final class ParsedClass {
           ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
       return node;
     }
+  }
+
+  /** All its methods, without their frames and what only a debugger needs. */
+  List<MethodNode> decode() {
+    ClassNode node = new ClassNode();
+    reader.accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+    return node.methods;
   }
 
   int size() {

@@ -32,6 +32,7 @@ public final class Provenance {
   private final Map<Class<?>, Origin> origins = new WeakHashMap<>();
   private final Map<Class<?>, Map<String, Boolean>> derivedMethods = new WeakHashMap<>();
   private @Nullable Advice advice;
+  private @Nullable AdviceBodies adviceBodies;
 
   /** Knows no patterns of the operator's. {@link Publicity#provenance} gives one that does. */
   public Provenance(ClassFiles files) {
@@ -69,7 +70,7 @@ public final class Provenance {
     return verdict;
   }
 
-  /** Opcodes can spell a secret too, so only the JDK is trusted to generate them. */
+  /** Opcodes can spell a secret too, so they must come from the JDK or from the build's files. */
   private boolean isOfTheBuild(Class<?> type, Member method) {
     if (isMadeForASite(type)) {
       return new Wording(this, type).strangerIn(method) == null;
@@ -79,7 +80,15 @@ public final class Provenance {
     }
     ParsedClass original = original(type);
     Member before = original == null ? null : original.method(method.name(), method.descriptor());
-    return before != null && method.hasInstructionsOf(before);
+    if (before != null && method.hasInstructionsOf(before)) {
+      return true;
+    }
+    if (files.agentJars().isEmpty()) {
+      return false;
+    }
+    return before != null
+        ? new WovenMethod(this, type, method).advises(before)
+        : Wiring.isAccessor(type, method.name()) && new WovenMethod(this, type, method).isAllWiring();
   }
 
   private static boolean isEvent(@Nullable Class<?> type) {
@@ -214,6 +223,19 @@ public final class Provenance {
 
   boolean isAgentClass(String internalName) {
     return originals.inAgentJars(internalName) != null;
+  }
+
+  /** Tells whether the file of an agent's class has a member of that name. */
+  boolean isAgentMember(String owner, String name) {
+    ParsedClass file = originals.inAgentJars(owner);
+    return file != null && file.mentions(name);
+  }
+
+  AdviceBodies adviceBodies() {
+    if (adviceBodies == null) {
+      adviceBodies = new AdviceBodies(originals.agents());
+    }
+    return adviceBodies;
   }
 
   Advice advice() {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 
 /**
  * Tells whether a generated or woven class says only what the build says too. Its sources are the
@@ -15,7 +17,7 @@ import org.objectweb.asm.Handle;
  */
 final class Wording {
   /**
-   * What the JDK, JFR, CGLIB, ByteBuddy, Hibernate and OpenTelemetry put into the names they make.
+   * What the JDK, JFR, CGLIB, ByteBuddy, Hibernate, OpenTelemetry and Datadog put into the names they make.
    */
   private static final Set<String> GENERATORS_WORDS =
       Set.of(
@@ -27,12 +29,16 @@ final class Wording {
                   + " ByteBuddy HibernateProxy HibernateInstantiator HibernateAccessOptimizer"
                   + " hibernate interceptor read write"
                   + " opentelemetryVirtualField VirtualFieldImpl VirtualFieldAccessor field set"
+                  + " datadogContext dd instrument put DD unwrap serialVersionUID"
                   + " ref WeakReference"
                   + " eventConfiguration startTime duration begin end commit shouldCommit isEnabled")
               .split(" "));
 
   /** The type of a field that JFR adds to each class of events. It is seldom loaded. */
   private static final String EVENTS_SETTINGS = "jdk/jfr/internal/event/EventConfiguration";
+
+  /** Hibernate names such a class after the properties that it copies. */
+  private static final String OPTIMIZER = "HibernateAccessOptimizer";
 
   /** Generators number what they make. A longer number, or a second, may be anything. */
   private static final int MOST_DIGITS = 3;
@@ -110,6 +116,22 @@ final class Wording {
     return strangerIn(literals);
   }
 
+  /** Tells whether an instruction has no name or literal that is a stranger. */
+  boolean knows(AbstractInsnNode instruction) {
+    Literals literals = new Literals();
+    instruction.accept(literals);
+    return strangerIn(literals) == null;
+  }
+
+  boolean isSelfOrSupertype(String name) {
+    for (Class<?> relative : relatives) {
+      if (relative.isAssignableFrom(type) && Type.getInternalName(relative).equals(name)) {
+        return true;
+      }
+    }
+    return name.equals(file.name());
+  }
+
   private @Nullable String strangerIn(Literals literals) {
     for (String name : literals.classNames) {
       if (!isKnownClass(name)) {
@@ -122,7 +144,7 @@ final class Wording {
       }
     }
     for (Handle member : literals.members) {
-      if (!isKnownMember(member.getName()) && !isDeclared(member)) {
+      if (!isKnownMember(member.getName()) && !isDeclared(member) && !provenance.isAgentMember(member.getOwner(), member.getName())) {
         return member.getName();
       }
     }
@@ -155,7 +177,7 @@ final class Wording {
         || isLoadedAndTravels(text.replace('.', '/'));
   }
 
-  private boolean isKnownClass(String name) {
+  boolean isKnownClass(String name) {
     if (name.equals(file.name())
         || name.equals(EVENTS_SETTINGS)
         || (original != null && original.mentions(name))) {
@@ -244,7 +266,18 @@ final class Wording {
     return piece.isEmpty()
         || GENERATORS_WORDS.contains(piece)
         || isInSources(piece)
-        || provenance.advice().hasWord(piece);
+        || provenance.advice().hasWord(piece)
+        || (piece.startsWith(OPTIMIZER) && listsProperties(piece.substring(OPTIMIZER.length())));
+  }
+
+  /** Each of an entity's properties follows one hex digit, which tells a field from a method. */
+  private boolean listsProperties(String list) {
+    for (int end = list.length(); end > 1 && Character.digit(list.charAt(0), 16) >= 0; end--) {
+      if (isInSources(list.substring(1, end)) && listsProperties(list.substring(end))) {
+        return true;
+      }
+    }
+    return list.isEmpty();
   }
 
   /** Tells whether a piece is a small number, alone or behind a generator's word. */

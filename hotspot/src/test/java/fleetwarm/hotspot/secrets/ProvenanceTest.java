@@ -283,6 +283,14 @@ class ProvenanceTest {
   }
 
   @Test
+  void mayTravel_namedAfterAnEntitysProperties_isTrueIfItHasThem() {
+    String optimizer = HOST + "$HibernateAccessOptimizer5run";
+
+    assertThat(provenance.mayTravel(files.define(new Rule(optimizer + "arun").bytes(), null))).isTrue();
+    assertThat(provenance.mayTravel(files.define(new Rule(optimizer + 5 + SECRET).bytes(), null))).isFalse();
+  }
+
+  @Test
   void mayTravel_hiddenClassNamedLikeALambda_isJudgedByItsLiterals() throws IllegalAccessException {
     Rule lambda = new Rule(HOST + "$$Lambda").loading("run", SECRET).loading("get", 1);
     Class<?> type = files.defineHidden(lambda.bytes());
@@ -300,12 +308,13 @@ class ProvenanceTest {
     assertThat(provenance.mayTravel(proxy.getClass(), "get", "()Ljava/lang/Object;")).isTrue();
   }
 
-  @Test
-  void mayTravel_whatAnAgentInjects_isTrueIfItsJarIsKnownButNotWhatItWeaves() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"inst/", "trace/"})
+  void mayTravel_whatAnAgentInjects_isTrueIfItsJarIsKnownButNotWhatItWeaves(String hidingPlace) throws IOException {
     byte[] helper = new Rule("agent/Helper").loading("run", 4711).bytes();
     byte[] advice = new Rule("agent/RunAdvice").loading("enter", "the agent's").bytes();
     Map<String, byte[]> agent =
-        Map.of("inst/agent/Helper.classdata", helper, "agent/RunAdvice.class", advice);
+        Map.of(hidingPlace + "agent/Helper.classdata", helper, "agent/RunAdvice.class", advice);
     byte[] woven = new Rule("plug/In").loading("run", "the agent's").bytes();
     List<Class<?>> types =
         List.of(

@@ -1,0 +1,60 @@
+package fleetwarm.hotspot.secrets;
+
+import fleetwarm.hotspot.vm.LongMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.AnnotationNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** The methods in the agents' jars that Byte Buddy copies into others, as digests of {@link Steps}. */
+final class AdviceBodies {
+  private final LongMap<List<int[]>> byFirstStep = new LongMap<>();
+
+  AdviceBodies(List<Jar> agents) {
+    for (Jar agent : agents) {
+      try {
+        for (String name : agent.names()) {
+          byte[] bytes = Advice.isCopiedFrom(name) ? agent.read(name) : null;
+          for (MethodNode method : bytes == null ? List.<MethodNode>of() : new ParsedClass(bytes).decode()) {
+            if (isAdvice(method)) {
+              add(method);
+            }
+          }
+        }
+      } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
+        // The rest of a damaged jar vouches for nothing.
+      }
+    }
+  }
+
+  private static boolean isAdvice(MethodNode method) {
+    for (AnnotationNode mark : method.visibleAnnotations == null ? List.<AnnotationNode>of() : method.visibleAnnotations) {
+      if (mark.desc.endsWith("/Advice$OnMethodEnter;") || mark.desc.endsWith("/Advice$OnMethodExit;")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void add(MethodNode method) {
+    List<AbstractInsnNode> copied = new ArrayList<>();
+    for (AbstractInsnNode step : Steps.of(method)) {
+      if (!Wiring.standsForWiring(step)) {
+        copied.add(step);
+      }
+    }
+    int[] body = Steps.digests(copied);
+    if (body.length > 0) {
+      List<int[]> alike = new ArrayList<>(startingWith(body[0]));
+      alike.add(body);
+      byFirstStep.put(body[0], alike);
+    }
+  }
+
+  List<int[]> startingWith(int step) {
+    List<int[]> bodies = byFirstStep.get(step);
+    return bodies == null ? List.of() : bodies;
+  }
+}
