@@ -10,6 +10,7 @@
   <packaging>pom</packaging>
   <description>Ordinary services, made of real libraries, on which the lab tries the stock JVM.</description>
 
+  <!-- Only the lab builds orders and catalog, since no test needs their many libraries. -->
   <modules>
     <module>payments</module>
     <module>documents</module>

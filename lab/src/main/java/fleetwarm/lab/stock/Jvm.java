@@ -112,6 +112,10 @@ public record Jvm(
       String folder = ownFolder(job);
       command.replaceAll(word -> word.replace(Job.FOLDER, folder));
     }
+    if (command.stream().anyMatch(word -> word.contains(TraceSink.URL))) {
+      String url = TraceSink.url();
+      command.replaceAll(word -> word.replace(TraceSink.URL, url));
+    }
     return command;
   }
 

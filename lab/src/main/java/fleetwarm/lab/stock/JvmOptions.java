@@ -42,6 +42,11 @@ public final class JvmOptions {
   boolean openTelemetry;
 
   @Option(
+      names = "--datadog",
+      description = "Run beside Datadog's agent, whose traces the lab takes and drops.")
+  boolean datadog;
+
+  @Option(
       names = "--fleetwarm-option",
       description = "For seeders and warm starts, such as --public=app.*")
   List<String> fleetwarmOptions = new ArrayList<>();
@@ -58,7 +63,8 @@ public final class JvmOptions {
 
   private Jvm jvm(Workspace workspace, Collector chosen) throws IOException, InterruptedException {
     Jvm jvm = oracle(workspace).jvm().withOptions(chosen.option);
-    return openTelemetry ? jvm.withOptions(SampleJars.openTelemetry(workspace)) : jvm;
+    jvm = openTelemetry ? jvm.withOptions(SampleJars.openTelemetry(workspace)) : jvm;
+    return datadog ? jvm.withOptions(SampleJars.datadog(workspace)) : jvm;
   }
 
   /**

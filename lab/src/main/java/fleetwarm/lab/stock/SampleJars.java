@@ -29,14 +29,29 @@ public enum SampleJars {
   SHOP("shop.jar", "BOOT-INF/classes/com/example/shop/Purchase.class", "4.90", "5.90"),
   PARCELS("parcels.war", "WEB-INF/classes/com/example/parcels/Tariff.class", "0.0125", "0.0175"),
   QUOTES("quotes.jar", "BOOT-INF/classes/com/example/quotes/Market.class", "1.0000", "1.0005"),
+  ORDERS("orders.jar", "BOOT-INF/classes/com/example/orders/Api.class", "0.00", "0.01"),
+  CATALOG("quarkus-app/quarkus-run.jar", "app/catalog.jar!com/example/catalog/Api.class", "0.00", "0.01"),
   ROUTES("routes.jar", "com/example/routes/Planner.class", "%,.1f m", "%,.2f m"),
   KERNELS("kernels.jar", "com/example/kernels/NumberKernels$Decimal.class", "0.0775", "0.0825");
 
   private static final String OPENTELEMETRY =
       "io.opentelemetry.javaagent:opentelemetry-javaagent:2.34.0";
+  private static final String DATADOG = "com.datadoghq:dd-java-agent:1.68.1";
+  private static final List<String> DATADOG_SENDERS =
+      List.of(
+          "instrumentation.telemetry",
+          "remote_config",
+          "jmxfetch",
+          "trace.health.metrics",
+          "crashtracking",
+          "profiling",
+          "trace.service.discovery");
 
   private final String jar;
+
+  /** An entry of the jar, or {@code JAR!ENTRY} for one of a jar in its folder. */
   private final String changedClass;
+
   private final String firstLiteral;
   private final String secondLiteral;
 
@@ -55,22 +70,40 @@ public enum SampleJars {
   /** The options that run a service beside the OpenTelemetry agent, which then exports nothing. */
   public static List<String> openTelemetry(Workspace workspace)
       throws IOException, InterruptedException {
+    return List.of(
+        agent("opentelemetry", OPENTELEMETRY, workspace),
+        "-Dotel.traces.exporter=none",
+        "-Dotel.metrics.exporter=none",
+        "-Dotel.logs.exporter=none");
+  }
+
+  /** The same for Datadog's agent, which then sends nothing but its traces, to {@link TraceSink}. */
+  static List<String> datadog(Workspace workspace) throws IOException, InterruptedException {
+    List<String> options = new ArrayList<>();
+    options.add(agent("datadog", DATADOG, workspace));
+    options.add("-Ddd.trace.agent.url=" + TraceSink.URL);
+    options.add("-Ddd.trace.startup.logs=false");
+    for (String feature : DATADOG_SENDERS) {
+      options.add("-Ddd." + feature + ".enabled=false");
+    }
+    return options;
+  }
+
+  /** The option for an agent, which Maven fetches once. */
+  private static String agent(String name, String artifact, Workspace workspace)
+      throws IOException, InterruptedException {
     Path kept =
         Workspace.keepFolder(
-            workspace.place("opentelemetry", List.of(OPENTELEMETRY.getBytes(UTF_8))),
+            workspace.place(name, List.of(artifact.getBytes(UTF_8))),
             draft ->
                 maven(
                     workspace,
                     draft,
                     "dependency:copy",
-                    "-Dartifact=" + OPENTELEMETRY,
+                    "-Dartifact=" + artifact,
                     "-Dmdep.stripVersion",
                     "-DoutputDirectory=" + draft));
-    return List.of(
-        "-javaagent:" + kept.resolve("opentelemetry-javaagent.jar"),
-        "-Dotel.traces.exporter=none",
-        "-Dotel.metrics.exporter=none",
-        "-Dotel.logs.exporter=none");
+    return "-javaagent:" + kept.resolve(artifact.split(":")[1] + ".jar");
   }
 
   /**
@@ -86,7 +119,8 @@ public enum SampleJars {
     List<byte[]> sources = new ArrayList<>(Folders.read(module.resolve("src")).values());
     sources.add(Files.readAllBytes(module.resolve("pom.xml")));
 
-    Workspace.Maker copy = draft -> copy(module, jar, draft, workspace);
+    Workspace.Maker copy = draft -> {
+ synchronized (SampleJars.class) { copy(module, draft, workspace); } };
     Path first = Workspace.keepFolder(workspace.place(name, sources), copy);
     if (build == 1) {
       return first.resolve(jar);
@@ -107,15 +141,27 @@ public enum SampleJars {
   }
 
   private void change(Path first, String literal, Path later) throws IOException {
-    Folders.copy(first.resolve("lib"), later.resolve("lib"));
-    try (var content =
-        FileSystems.newFileSystem(Files.copy(first.resolve(jar), later.resolve(jar)))) {
-      String bytes = Files.readString(content.getPath(changedClass), ISO_8859_1);
+    copyBuild(first, later);
+    String[] place = changedClass.split("!");
+    Path holder = place.length == 1 ? later.resolve(jar) : later.resolve(jar).resolveSibling(place[0]);
+    try (var content = FileSystems.newFileSystem(holder)) {
+      Path entry = content.getPath(place[place.length - 1]);
+      String bytes = Files.readString(entry, ISO_8859_1);
       if (!bytes.contains(firstLiteral)) {
         throw new LabException(changedClass + " no longer holds '" + firstLiteral + "'");
       }
-      Files.writeString(
-          content.getPath(changedClass), bytes.replace(firstLiteral, literal), ISO_8859_1);
+      Files.writeString(entry, bytes.replace(firstLiteral, literal), ISO_8859_1);
+    }
+  }
+
+  /** Copies the jar and its libraries, or the jar's own folder if it has one. */
+  private void copyBuild(Path from, Path to) throws IOException {
+    Path own = Path.of(jar).getParent();
+    if (own != null) {
+      Folders.copy(from.resolve(own), to.resolve(own));
+    } else {
+      Files.copy(from.resolve(jar), to.resolve(jar));
+      Folders.copy(from.resolve("lib"), to.resolve("lib"));
     }
   }
 
@@ -123,12 +169,13 @@ public enum SampleJars {
    * Builds it first if it must. Two builds in one folder would spoil each other, so they take
    * turns.
    */
-  private static synchronized void copy(Path module, String jar, Path folder, Workspace workspace)
+  private void copy(Path module, Path folder, Workspace workspace)
       throws IOException, InterruptedException {
-    Path built = Files.createDirectories(module.resolve("target")).resolve(jar);
+    Path target = Files.createDirectories(module.resolve("target"));
+    Path built = target.resolve(jar);
     try (var turns =
         FileChannel.open(
-            built.resolveSibling("lab.lock"),
+            target.resolve("lab.lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
       turns.lock();
@@ -137,8 +184,7 @@ public enum SampleJars {
         Files.deleteIfExists(built);
         maven(workspace, module, "-Dquick", "package");
       }
-      Files.copy(built, folder.resolve(jar));
-      Folders.copy(built.resolveSibling("lib"), folder.resolve("lib"));
+      copyBuild(target, folder);
     }
   }
 

@@ -12,6 +12,7 @@ import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.stock.traffic.DocumentRequests;
 import fleetwarm.lab.stock.traffic.ParcelRequests;
 import fleetwarm.lab.stock.traffic.PaymentRequests;
+import fleetwarm.lab.stock.traffic.PriceRequests;
 import fleetwarm.lab.stock.traffic.QuoteRequests;
 import fleetwarm.lab.stock.traffic.RouteRequests;
 import fleetwarm.lab.stock.traffic.ShopRequests;
@@ -32,6 +33,8 @@ public enum StockSample {
   PARCELS,
   QUOTES,
   QUOTES_OTEL,
+  ORDERS,
+  CATALOG,
   ROUTES,
   LANTERNPAY;
 
@@ -138,6 +141,17 @@ public enum StockSample {
             arguments,
             IntStream.range(0, CONNECTIONS)
                 .mapToObj(client -> QuoteRequests.cycle(mix, seed, client, length / CONNECTIONS))
+                .toList(),
+            jar);
+      }
+      case ORDERS, CATALOG -> {
+        Path jar = (this == ORDERS ? SampleJars.ORDERS : SampleJars.CATALOG).get(build, workspace);
+        String port = this == ORDERS ? "-Dserver.port=" : "-Dquarkus.http.port=";
+        yield new Job(
+            List.of(),
+            List.of(port + Job.PORT, "-jar", "" + jar),
+            IntStream.range(0, CONNECTIONS)
+                .mapToObj(client -> PriceRequests.cycle(mix, seed, client, length / CONNECTIONS))
                 .toList(),
             jar);
       }
