@@ -8,7 +8,9 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.MethodNode;
 
-/** The methods in the agents' jars that Byte Buddy copies into others, as digests of {@link Steps}. */
+/**
+ * The methods in the agents' jars that Byte Buddy copies into others, as digests of {@link Steps}.
+ */
 final class AdviceBodies {
   private final LongMap<List<int[]>> byFirstStep = new LongMap<>();
 
@@ -17,7 +19,8 @@ final class AdviceBodies {
       try {
         for (String name : agent.names()) {
           byte[] bytes = Advice.isCopiedFrom(name) ? agent.read(name) : null;
-          for (MethodNode method : bytes == null ? List.<MethodNode>of() : new ParsedClass(bytes).decode()) {
+          for (MethodNode method :
+              bytes == null ? List.<MethodNode>of() : new ParsedClass(bytes).decode()) {
             if (isAdvice(method)) {
               add(method);
             }
@@ -30,8 +33,10 @@ final class AdviceBodies {
   }
 
   private static boolean isAdvice(MethodNode method) {
-    for (AnnotationNode mark : method.visibleAnnotations == null ? List.<AnnotationNode>of() : method.visibleAnnotations) {
-      if (mark.desc.endsWith("/Advice$OnMethodEnter;") || mark.desc.endsWith("/Advice$OnMethodExit;")) {
+    for (AnnotationNode mark :
+        method.visibleAnnotations == null ? List.<AnnotationNode>of() : method.visibleAnnotations) {
+      if (mark.desc.endsWith("/Advice$OnMethodEnter;")
+          || mark.desc.endsWith("/Advice$OnMethodExit;")) {
         return true;
       }
     }

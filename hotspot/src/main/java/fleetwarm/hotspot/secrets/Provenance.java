@@ -88,7 +88,8 @@ public final class Provenance {
     }
     return before != null
         ? new WovenMethod(this, type, method).advises(before)
-        : Wiring.isAccessor(type, method.name()) && new WovenMethod(this, type, method).isAllWiring();
+        : Wiring.isAccessor(type, method.name())
+            && new WovenMethod(this, type, method).isAllWiring();
   }
 
   private static boolean isEvent(@Nullable Class<?> type) {

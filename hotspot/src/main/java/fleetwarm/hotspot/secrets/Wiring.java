@@ -68,7 +68,8 @@ final class Wiring {
 
   /** Tells whether an agent has added the method to reach a field that it has added too. */
   static boolean isAccessor(Class<?> type, String method) {
-    return startsWithOneOf(ACCESSORS, method) || Type.getInternalName(type).startsWith(VIRTUAL_FIELDS);
+    return startsWithOneOf(ACCESSORS, method)
+        || Type.getInternalName(type).startsWith(VIRTUAL_FIELDS);
   }
 
   /** Tells whether a weaver replaces this instruction of its advice with wiring. */
@@ -76,21 +77,42 @@ final class Wiring {
     return step instanceof VarInsnNode
         || (step instanceof MethodInsnNode call
             && call.getOpcode() == Opcodes.INVOKESTATIC
-            && (call.owner.endsWith("/InstrumentationContext") || call.owner.endsWith("/VirtualField")));
+            && (call.owner.endsWith("/InstrumentationContext")
+                || call.owner.endsWith("/VirtualField")));
   }
 
   boolean has(AbstractInsnNode step) {
     int opcode = step.getOpcode();
     return switch (opcode) {
-      case Opcodes.ACONST_NULL, Opcodes.ICONST_0, Opcodes.LCONST_0, Opcodes.FCONST_0, Opcodes.DCONST_0,
-          Opcodes.IFNULL, Opcodes.IFNONNULL, Opcodes.IFEQ, Opcodes.IFNE, Opcodes.ATHROW, Opcodes.AALOAD, Opcodes.AASTORE -> true;
+      case Opcodes.ACONST_NULL,
+          Opcodes.ICONST_0,
+          Opcodes.LCONST_0,
+          Opcodes.FCONST_0,
+          Opcodes.DCONST_0,
+          Opcodes.IFNULL,
+          Opcodes.IFNONNULL,
+          Opcodes.IFEQ,
+          Opcodes.IFNE,
+          Opcodes.ATHROW,
+          Opcodes.AALOAD,
+          Opcodes.AASTORE ->
+          true;
       case Opcodes.CHECKCAST, Opcodes.INSTANCEOF, Opcodes.ANEWARRAY -> wording.knows(step);
-      case Opcodes.ICONST_1, Opcodes.ICONST_2, Opcodes.ICONST_3, Opcodes.ICONST_4, Opcodes.ICONST_5 -> isPlace(step, opcode - Opcodes.ICONST_0);
+      case Opcodes.ICONST_1,
+          Opcodes.ICONST_2,
+          Opcodes.ICONST_3,
+          Opcodes.ICONST_4,
+          Opcodes.ICONST_5 ->
+          isPlace(step, opcode - Opcodes.ICONST_0);
       case Opcodes.BIPUSH, Opcodes.SIPUSH -> isPlace(step, ((IntInsnNode) step).operand);
-      case Opcodes.LDC -> ((LdcInsnNode) step).cst instanceof String text ? namesItsPlace(text) : ((LdcInsnNode) step).cst instanceof Type && wording.knows(step);
-      default -> step instanceof VarInsnNode
-          || (opcode >= Opcodes.POP && opcode <= Opcodes.SWAP)
-          || (usesMemberForWiring(step) && wording.knows(step));
+      case Opcodes.LDC ->
+          ((LdcInsnNode) step).cst instanceof String text
+              ? namesItsPlace(text)
+              : ((LdcInsnNode) step).cst instanceof Type && wording.knows(step);
+      default ->
+          step instanceof VarInsnNode
+              || (opcode >= Opcodes.POP && opcode <= Opcodes.SWAP)
+              || (usesMemberForWiring(step) && wording.knows(step));
     };
   }
 
@@ -114,7 +136,9 @@ final class Wiring {
     }
     return number > 0
         && number <= Type.getArgumentTypes(method.desc).length + 1
-        && (is(next, Opcodes.ANEWARRAY) || is(next, Opcodes.AALOAD) || is(step.getPrevious(), Opcodes.DUP));
+        && (is(next, Opcodes.ANEWARRAY)
+            || is(next, Opcodes.AALOAD)
+            || is(step.getPrevious(), Opcodes.DUP));
   }
 
   private boolean namesItsPlace(String text) {

@@ -17,7 +17,8 @@ import org.objectweb.asm.tree.AbstractInsnNode;
  */
 final class Wording {
   /**
-   * What the JDK, JFR, CGLIB, ByteBuddy, Hibernate, OpenTelemetry and Datadog put into the names they make.
+   * What the JDK, JFR, CGLIB, ByteBuddy, Hibernate, OpenTelemetry and Datadog put into the names
+   * they make.
    */
   private static final Set<String> GENERATORS_WORDS =
       Set.of(
@@ -144,7 +145,9 @@ final class Wording {
       }
     }
     for (Handle member : literals.members) {
-      if (!isKnownMember(member.getName()) && !isDeclared(member) && !provenance.isAgentMember(member.getOwner(), member.getName())) {
+      if (!isKnownMember(member.getName())
+          && !isDeclared(member)
+          && !provenance.isAgentMember(member.getOwner(), member.getName())) {
         return member.getName();
       }
     }

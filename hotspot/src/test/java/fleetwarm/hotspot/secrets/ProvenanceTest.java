@@ -286,8 +286,10 @@ class ProvenanceTest {
   void mayTravel_namedAfterAnEntitysProperties_isTrueIfItHasThem() {
     String optimizer = HOST + "$HibernateAccessOptimizer5run";
 
-    assertThat(provenance.mayTravel(files.define(new Rule(optimizer + "arun").bytes(), null))).isTrue();
-    assertThat(provenance.mayTravel(files.define(new Rule(optimizer + 5 + SECRET).bytes(), null))).isFalse();
+    assertThat(provenance.mayTravel(files.define(new Rule(optimizer + "arun").bytes(), null)))
+        .isTrue();
+    assertThat(provenance.mayTravel(files.define(new Rule(optimizer + 5 + SECRET).bytes(), null)))
+        .isFalse();
   }
 
   @Test
@@ -310,7 +312,8 @@ class ProvenanceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"inst/", "trace/"})
-  void mayTravel_whatAnAgentInjects_isTrueIfItsJarIsKnownButNotWhatItWeaves(String hidingPlace) throws IOException {
+  void mayTravel_whatAnAgentInjects_isTrueIfItsJarIsKnownButNotWhatItWeaves(String hidingPlace)
+      throws IOException {
     byte[] helper = new Rule("agent/Helper").loading("run", 4711).bytes();
     byte[] advice = new Rule("agent/RunAdvice").loading("enter", "the agent's").bytes();
     Map<String, byte[]> agent =

@@ -49,7 +49,10 @@ class WovenMethodTest {
 
   static class TimingAdvice {
     @Advice.OnMethodEnter(suppress = Throwable.class)
-    static long enter(@Advice.Origin("#m") String method, @Advice.AllArguments Object[] arguments, @Advice.FieldValue("sales") int sales) {
+    static long enter(
+        @Advice.Origin("#m") String method,
+        @Advice.AllArguments Object[] arguments,
+        @Advice.FieldValue("sales") int sales) {
       System.out.println(List.of("span", method, arguments, sales * 1000));
       return System.nanoTime();
     }
@@ -146,16 +149,33 @@ class WovenMethodTest {
 
   static Stream<Named<Consumer<InsnList>>> edits() {
     return Stream.of(
-        Named.of("another operator in the advice", code -> replace(code, Opcodes.LSUB, new InsnNode(Opcodes.LXOR))),
-        Named.of("another number in the advice", code -> replace(code, Opcodes.SIPUSH, new IntInsnNode(Opcodes.SIPUSH, 4711))),
-        Named.of("a step less in the advice", code -> replace(code, Opcodes.LSUB, new InsnNode(Opcodes.POP2))),
-        Named.of("another operator in the method", code -> replace(code, Opcodes.IADD, new InsnNode(Opcodes.ISUB))),
-        Named.of("another number in the method", code -> replace(code, Opcodes.BIPUSH, new IntInsnNode(Opcodes.BIPUSH, 107))),
-        Named.of("an operator at the end", code -> code.insertBefore(code.getLast().getPrevious(), new InsnNode(Opcodes.INEG))));
+        Named.of(
+            "another operator in the advice",
+            code -> replace(code, Opcodes.LSUB, new InsnNode(Opcodes.LXOR))),
+        Named.of(
+            "another number in the advice",
+            code -> replace(code, Opcodes.SIPUSH, new IntInsnNode(Opcodes.SIPUSH, 4711))),
+        Named.of(
+            "a step less in the advice",
+            code -> replace(code, Opcodes.LSUB, new InsnNode(Opcodes.POP2))),
+        Named.of(
+            "another operator in the method",
+            code -> replace(code, Opcodes.IADD, new InsnNode(Opcodes.ISUB))),
+        Named.of(
+            "another number in the method",
+            code -> replace(code, Opcodes.BIPUSH, new IntInsnNode(Opcodes.BIPUSH, 107))),
+        Named.of(
+            "an operator at the end",
+            code -> code.insertBefore(code.getLast().getPrevious(), new InsnNode(Opcodes.INEG))));
   }
 
   private static void replace(InsnList code, int opcode, AbstractInsnNode other) {
-    code.set(Stream.of(code.toArray()).filter(step -> step.getOpcode() == opcode).findFirst().orElseThrow(), other);
+    code.set(
+        Stream.of(code.toArray())
+            .filter(step -> step.getOpcode() == opcode)
+            .findFirst()
+            .orElseThrow(),
+        other);
   }
 
   @ParameterizedTest
@@ -163,7 +183,10 @@ class WovenMethodTest {
   void mayTravel_withInstructionsThatNoFileHas_isFalse(Consumer<InsnList> edit) throws IOException {
     addAgent(TimingAdvice.class);
 
-    assertThat(priceTravels(edited(woven(timing()), till -> edit.accept(till.methods.get(1).instructions)))).isFalse();
+    assertThat(
+            priceTravels(
+                edited(woven(timing()), till -> edit.accept(till.methods.get(1).instructions))))
+        .isFalse();
   }
 
   @Test
@@ -173,17 +196,20 @@ class WovenMethodTest {
     String field = String.join("", "__data", "dogContext$8");
     String getter = String.join("", "$get$__d", "d_instrument$");
     for (boolean withNumber : List.of(false, true)) {
-      byte[] file = edited(files.bytesOf(Till.class), till -> {
-        till.fields.add(new FieldNode(0, field, "I", null, null));
-        MethodNode get = new MethodNode(0, getter, "()I", null, null);
-        get.visitVarInsn(Opcodes.ALOAD, 0);
-        get.visitFieldInsn(Opcodes.GETFIELD, till.name, field, "I");
-        if (withNumber) {
-          get.visitIntInsn(Opcodes.SIPUSH, 4711);
-        }
-        get.visitInsn(Opcodes.IRETURN);
-        till.methods.add(get);
-      });
+      byte[] file =
+          edited(
+              files.bytesOf(Till.class),
+              till -> {
+                till.fields.add(new FieldNode(0, field, "I", null, null));
+                MethodNode get = new MethodNode(0, getter, "()I", null, null);
+                get.visitVarInsn(Opcodes.ALOAD, 0);
+                get.visitFieldInsn(Opcodes.GETFIELD, till.name, field, "I");
+                if (withNumber) {
+                  get.visitIntInsn(Opcodes.SIPUSH, 4711);
+                }
+                get.visitInsn(Opcodes.IRETURN);
+                till.methods.add(get);
+              });
 
       assertThat(priceTravels(file)).isTrue();
       assertThat(travels(file, getter, "()I")).isEqualTo(!withNumber);

@@ -30,7 +30,11 @@ public enum SampleJars {
   PARCELS("parcels.war", "WEB-INF/classes/com/example/parcels/Tariff.class", "0.0125", "0.0175"),
   QUOTES("quotes.jar", "BOOT-INF/classes/com/example/quotes/Market.class", "1.0000", "1.0005"),
   ORDERS("orders.jar", "BOOT-INF/classes/com/example/orders/Api.class", "0.00", "0.01"),
-  CATALOG("quarkus-app/quarkus-run.jar", "app/catalog.jar!com/example/catalog/Api.class", "0.00", "0.01"),
+  CATALOG(
+      "quarkus-app/quarkus-run.jar",
+      "app/catalog.jar!com/example/catalog/Api.class",
+      "0.00",
+      "0.01"),
   ROUTES("routes.jar", "com/example/routes/Planner.class", "%,.1f m", "%,.2f m"),
   KERNELS("kernels.jar", "com/example/kernels/NumberKernels$Decimal.class", "0.0775", "0.0825");
 
@@ -77,7 +81,9 @@ public enum SampleJars {
         "-Dotel.logs.exporter=none");
   }
 
-  /** The same for Datadog's agent, which then sends nothing but its traces, to {@link TraceSink}. */
+  /**
+   * The same for Datadog's agent, which then sends nothing but its traces, to {@link TraceSink}.
+   */
   static List<String> datadog(Workspace workspace) throws IOException, InterruptedException {
     List<String> options = new ArrayList<>();
     options.add(agent("datadog", DATADOG, workspace));
@@ -119,8 +125,12 @@ public enum SampleJars {
     List<byte[]> sources = new ArrayList<>(Folders.read(module.resolve("src")).values());
     sources.add(Files.readAllBytes(module.resolve("pom.xml")));
 
-    Workspace.Maker copy = draft -> {
- synchronized (SampleJars.class) { copy(module, draft, workspace); } };
+    Workspace.Maker copy =
+        draft -> {
+          synchronized (SampleJars.class) {
+            copy(module, draft, workspace);
+          }
+        };
     Path first = Workspace.keepFolder(workspace.place(name, sources), copy);
     if (build == 1) {
       return first.resolve(jar);
@@ -143,7 +153,8 @@ public enum SampleJars {
   private void change(Path first, String literal, Path later) throws IOException {
     copyBuild(first, later);
     String[] place = changedClass.split("!");
-    Path holder = place.length == 1 ? later.resolve(jar) : later.resolve(jar).resolveSibling(place[0]);
+    Path holder =
+        place.length == 1 ? later.resolve(jar) : later.resolve(jar).resolveSibling(place[0]);
     try (var content = FileSystems.newFileSystem(holder)) {
       Path entry = content.getPath(place[place.length - 1]);
       String bytes = Files.readString(entry, ISO_8859_1);
@@ -175,9 +186,7 @@ public enum SampleJars {
     Path built = target.resolve(jar);
     try (var turns =
         FileChannel.open(
-            target.resolve("lab.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
+            target.resolve("lab.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       turns.lock();
       if (!Files.exists(built) || hasChangedSince(module, built)) {
         System.err.println("fleetwarm: building " + module);

@@ -10,8 +10,8 @@ import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for Datadog's daemon on the loopback address, so that its agent does all its usual work.
- * It drops each trace, and runs from its first use until the lab exits.
+ * Stands in for Datadog's daemon on the loopback address, so that its agent does all its usual
+ * work. It drops each trace, and runs from its first use until the lab exits.
  */
 final class TraceSink {
   /** Stands for its address in a JVM's options. */

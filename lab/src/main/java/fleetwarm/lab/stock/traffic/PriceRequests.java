@@ -3,7 +3,9 @@ package fleetwarm.lab.stock.traffic;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Script;
 
-/** Requests for the samples orders and catalog, which serve the same price list and only read it. */
+/**
+ * Requests for the samples orders and catalog, which serve the same price list and only read it.
+ */
 public final class PriceRequests {
   private static final int PRODUCTS = 2_000;
   private static final int CATEGORIES = 40;

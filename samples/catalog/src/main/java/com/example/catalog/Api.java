@@ -28,14 +28,35 @@ public class Api {
 
   @Inject EntityManager entities;
 
-  @GET @Path("products/{id}") public Product.View one(long id) { Product product = entities.find(Product.class, id); if (product == null) { throw new NotFoundException(); } return product.view(); }
-
-  @GET @Path("products") public List<Product.View> list(@QueryParam("category") String category, @QueryParam("page") int page) {
-    return entities.createQuery("from Product where category = :c order by id", Product.class).setParameter("c", category)
-        .setFirstResult(page * PAGE).setMaxResults(PAGE).getResultList().stream().map(Product::view).toList();
+  @GET
+  @Path("products/{id}")
+  public Product.View one(long id) {
+    Product product = entities.find(Product.class, id);
+    if (product == null) {
+      throw new NotFoundException();
+    }
+    return product.view();
   }
 
-  @POST @Path("quotes") @Transactional public Quote quote(@Valid Cart cart) {
+  @GET
+  @Path("products")
+  public List<Product.View> list(
+      @QueryParam("category") String category, @QueryParam("page") int page) {
+    return entities
+        .createQuery("from Product where category = :c order by id", Product.class)
+        .setParameter("c", category)
+        .setFirstResult(page * PAGE)
+        .setMaxResults(PAGE)
+        .getResultList()
+        .stream()
+        .map(Product::view)
+        .toList();
+  }
+
+  @POST
+  @Path("quotes")
+  @Transactional
+  public Quote quote(@Valid Cart cart) {
     List<Product.View> items = new ArrayList<>();
     BigDecimal total = new BigDecimal("0.00");
     for (Line line : cart.lines()) {

@@ -36,16 +36,32 @@ public class Api {
 
   @PersistenceContext EntityManager entities;
 
-  public static void main(String[] arguments) { SpringApplication.run(Api.class, arguments); }
-
-  @GetMapping("/products/{id}") public ResponseEntity<Product.View> one(@PathVariable long id) { return ResponseEntity.of(Optional.ofNullable(entities.find(Product.class, id)).map(Product::view)); }
-
-  @GetMapping("/products") public List<Product.View> list(@RequestParam String category, @RequestParam int page) {
-    return entities.createQuery("from Product where category = :c order by id", Product.class).setParameter("c", category)
-        .setFirstResult(page * PAGE).setMaxResults(PAGE).getResultList().stream().map(Product::view).toList();
+  public static void main(String[] arguments) {
+    SpringApplication.run(Api.class, arguments);
   }
 
-  @PostMapping("/quotes") @Transactional public Quote quote(@Valid @RequestBody Cart cart) {
+  @GetMapping("/products/{id}")
+  public ResponseEntity<Product.View> one(@PathVariable long id) {
+    return ResponseEntity.of(
+        Optional.ofNullable(entities.find(Product.class, id)).map(Product::view));
+  }
+
+  @GetMapping("/products")
+  public List<Product.View> list(@RequestParam String category, @RequestParam int page) {
+    return entities
+        .createQuery("from Product where category = :c order by id", Product.class)
+        .setParameter("c", category)
+        .setFirstResult(page * PAGE)
+        .setMaxResults(PAGE)
+        .getResultList()
+        .stream()
+        .map(Product::view)
+        .toList();
+  }
+
+  @PostMapping("/quotes")
+  @Transactional
+  public Quote quote(@Valid @RequestBody Cart cart) {
     List<Product.View> items = new ArrayList<>();
     BigDecimal total = new BigDecimal("0.00");
     for (Line line : cart.lines()) {
@@ -56,5 +72,8 @@ public class Api {
     return new Quote(cart.email(), items, total);
   }
 
-  @ExceptionHandler(MethodArgumentNotValidException.class) public ResponseEntity<String> invalid() { return ResponseEntity.badRequest().body("invalid"); }
+  @ExceptionHandler(MethodArgumentNotValidException.class)
+  public ResponseEntity<String> invalid() {
+    return ResponseEntity.badRequest().body("invalid");
+  }
 }
