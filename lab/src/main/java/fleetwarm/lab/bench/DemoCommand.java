@@ -131,7 +131,7 @@ public final class DemoCommand implements Callable<Integer> {
           "A payments service on Jackson, Hibernate Validator, Jdbi and H2, on the JVM in "
               + jdk.get().home());
       System.out.println("1/6 Building it, and asking plain java for the right answers");
-      Jvm jvm = new JvmOptions().withHugePages(workspace, null);
+      Jvm jvm = new JvmOptions().jvm(workspace);
       Oracle oracle = new Oracle(jvm, new Notebook(workspace));
       return new StockSubject(
           jvm,

@@ -98,6 +98,7 @@ final class JavaBenchCommand implements Callable<Integer> {
               oracle.check(jobs.timed(workspace)),
               jvms.fleetwarmOptions());
       System.out.printf("%s; %s; %s%n", jobs, String.join(" ", subject.jvm().options()), cores);
+      System.out.println(jvms.pages());
       Cores spare = options.spare(cores);
       cores.stepAside();
 

@@ -155,7 +155,7 @@ public final class CompareCommand implements Callable<Integer> {
                   .filter(variant -> !skipped.matcher(tally.heat() + " " + variant.name()).find())
                   .toList();
           if (!chosen.isEmpty()) {
-            var jvm = jvms.withHugePages(workspace, shape.collector);
+            var jvm = jvms.jvm(workspace, shape.collector);
             var heat =
                 new Heat(
                     entries.size(),

@@ -73,7 +73,7 @@ public final class JavaKernelsCommand implements Callable<Integer> {
     var pool = new CorePool(cores);
     try (Scratch scratch = new Scratch()) {
       Workspace workspace = workspaceOption.open(scratch);
-      Jvm jvm = jvms.withHugePages(workspace, null);
+      Jvm jvm = jvms.jvm(workspace);
       Path jar = SampleJars.KERNELS.get(1, workspace);
       List<String> chosen = choose(KernelTrial.names(jvm, jar));
       cores.stepAside();

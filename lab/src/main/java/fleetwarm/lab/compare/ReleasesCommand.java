@@ -94,7 +94,7 @@ public final class ReleasesCommand implements Callable<Integer> {
           new Succession(
               options,
               shape,
-              jvms.withHugePages(workspace, shape.collector),
+              jvms.jvm(workspace, shape.collector),
               works,
               new CorePool(cores),
               some -> new Lane(some, gauge.narrowed(cores, some)));

@@ -37,6 +37,13 @@ public final class JvmOptions {
   List<String> javaOptions = new ArrayList<>();
 
   @Option(
+      names = "--default-pages",
+      description =
+          "Give no JVM a flag for huge pages, so that only the launcher asks for them."
+              + " Otherwise plain java gets them too.")
+  boolean hasDefaultPages;
+
+  @Option(
       names = "--opentelemetry",
       description = "Run beside the OpenTelemetry agent, with its exporters off.")
   boolean openTelemetry;
@@ -58,31 +65,32 @@ public final class JvmOptions {
   }
 
   public Jvm jvm(Workspace workspace) throws IOException, InterruptedException {
-    return jvm(workspace, collector);
+    return jvm(workspace, null);
   }
 
-  private Jvm jvm(Workspace workspace, Collector chosen) throws IOException, InterruptedException {
-    Jvm jvm = oracle(workspace).jvm().withOptions(chosen.option);
+  /** With no collector, it has that of {@code --collector}. */
+  public Jvm jvm(Workspace workspace, @Nullable Collector chosen)
+      throws IOException, InterruptedException {
+    Jvm jvm = oracle(workspace).jvm().withOptions((chosen == null ? collector : chosen).option);
+    if (!hasDefaultPages && !hasSmallPages()) {
+      jvm = jvm.withOptions("-XX:+UseTransparentHugePages");
+    }
     jvm = openTelemetry ? jvm.withOptions(SampleJars.openTelemetry(workspace)) : jvm;
     return datadog ? jvm.withOptions(SampleJars.datadog(workspace)) : jvm;
   }
 
-  /**
-   * For comparing code. With small pages, a JVM's speed depends by a tenth on where the kernel
-   * found its memory, and so on when it started. A {@code --java-option} can still turn them off.
-   */
-  public Jvm withHugePages(Workspace workspace, @Nullable Collector chosen)
-      throws IOException, InterruptedException {
-    Jvm jvm = jvm(workspace, chosen == null ? collector : chosen);
-    return hasHugePages() ? jvm.withOptions("-XX:+UseTransparentHugePages") : jvm;
-  }
-
+  /** A sentence to go with any figures. */
   public String pages() {
-    return "Every JVM had " + (hasHugePages() ? "transparent huge pages." : "small pages.");
+    if (hasSmallPages()) {
+      return "Every JVM had small pages.";
+    }
+    return hasDefaultPages
+        ? "Only the launcher asked for huge pages, so these figures include a flag's gain."
+        : "Every JVM had transparent huge pages.";
   }
 
-  private boolean hasHugePages() {
-    return !javaOptions.contains("-XX:-UseTransparentHugePages");
+  private boolean hasSmallPages() {
+    return javaOptions.contains("-XX:-UseTransparentHugePages");
   }
 
   public List<String> fleetwarmOptions() {

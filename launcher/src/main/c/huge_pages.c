@@ -1,0 +1,42 @@
+#include "huge_pages.h"
+
+#include "files.h"
+#include "memory.h"
+
+// A limit must leave so much beside the heap and its collector's tables, which take a 16th of it.
+// A Spring Boot service uses about two thirds of that.
+enum { BESIDE_HEAP = 384 << 20, HEAP_FOR_EACH_BYTE_OF_TABLES = 16 };
+
+// The word that is in brackets.
+static const char *kernels_choice(const char *setting) {
+  const char *path = format("/sys/kernel/mm/transparent_hugepage/%s", setting);
+  return before(after(read_file(path, NULL), '['), ']');
+}
+
+// With ZGC the flag is about shared memory, and the JVM warns on standard output if that has none.
+// Shenandoah runs as plain java.
+bool may_ask_for_huge_pages(const JvmOptions *jvm) {
+  return !jvm->chooses_pages && !jvm->has_pauseless_gc &&
+         equal(kernels_choice("enabled"), "madvise");
+}
+
+// The JVM's own rule may give less.
+static double largest_heap(const JvmOptions *jvm, double memory) {
+  if (jvm->heap > 0) return jvm->heap;
+  double share = memory * jvm->heap_percent / 100;
+  return share > jvm->first_heap ? share : jvm->first_heap;
+}
+
+const char *risk_of_huge_pages(const JvmOptions *jvm) {
+  double memory = memory_limit(), heap = largest_heap(jvm, memory);
+  if (jvm->has_parallel_gc) {
+    return "the parallel collector would round the sizes of its spaces to them";
+  } else if (jvm->sizes_code_heaps) {
+    return "the JVM would round the given sizes of its code heaps to them";
+  } else if (heap + heap / HEAP_FOR_EACH_BYTE_OF_TABLES + BESIDE_HEAP > memory) {
+    return "they take more memory, and the limit leaves little beside the heap";
+  } else if (!MATCHES(kernels_choice("defrag"), "defer", "never") && free_in_huge_pages() < heap) {
+    return "this host has too few of them free, so threads would wait while it makes more";
+  }
+  return NULL;
+}
