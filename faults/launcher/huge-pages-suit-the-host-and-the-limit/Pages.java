@@ -7,6 +7,7 @@ public class Pages {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     boolean isHuge = Boolean.parseBoolean(vm.getVMOption("UseTransparentHugePages").getValue());
     String options = ManagementFactory.getRuntimeMXBean().getInputArguments().toString();
-    System.out.println((isHuge ? "huge" : "small") + (options.contains("Huge") ? ", as given" : ""));
+    System.out.println(
+        (isHuge ? "huge" : "small") + (options.contains("Huge") ? ", as given" : ""));
   }
 }
