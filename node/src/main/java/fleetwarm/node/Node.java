@@ -125,6 +125,7 @@ public final class Node implements AutoCloseable {
         Service.BEAT_MS, () -> threads.replica.execute(room.steps.begin(Steps.Step.REPLICA)));
     threads.every(Service.BEAT_MS, service::beat);
     threads.checkEvery(1_000, spool::check);
+    threads.checkEvery(1_000, service::tendPacks);
   }
 
   private Quotas within(Descriptors descriptors, Quotas wanted) {

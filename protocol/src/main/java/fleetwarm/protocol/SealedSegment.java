@@ -34,6 +34,11 @@ public final class SealedSegment {
     return Hash.of(key).bytes(); // The sum itself would show one key's share to the other's holder.
   }
 
+  /** Tells a build's pack key from others, and does not show it. */
+  public static Hash keyId(Sealer sealer, Hash fingerprint) {
+    return Hash.wrap(DerivedKey.derive("fleetwarm pack key id", packKey(sealer, fingerprint)));
+  }
+
   /** See {@link Segment#chain}. */
   public long chain() {
     return chain;

@@ -33,6 +33,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -313,12 +315,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     isInEnvelope = false;
     send(Unpooled.wrappedBuffer(first));
     if (rest != null) {
-      StretchRegion region = new StretchRegion(rest, routes.diskWaits(), onBug::accept);
-      deadline.followAnswer(region::transferred);
-      send(region);
+      sendFiles(rest);
     }
     var unused =
         socket.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(done -> onWritten());
+  }
+
+  /** Netty lets go of what it is given in order, so the last piece releases all. */
+  private void sendFiles(Stretch stretch) {
+    List<StretchRegion> regions = new ArrayList<>();
+    for (Stretch.Piece piece : stretch.pieces()) {
+      Runnable release = regions.size() == stretch.pieces().size() - 1 ? stretch.release() : () -> {};
+      regions.add(new StretchRegion(piece, release, routes.diskWaits(), onBug::accept));
+    }
+    deadline.followAnswer(() -> regions.stream().mapToLong(StretchRegion::transferred).sum());
+    regions.forEach(this::send);
   }
 
   /** A write can fail for lack of direct memory, and only its own future is told. */

@@ -13,13 +13,15 @@ import java.util.function.Consumer;
 final class StretchRegion extends DefaultFileRegion {
   private static final int PROBE_BYTES = 64 << 10;
 
-  private final Stretch stretch;
+  private final Stretch.Piece piece;
+  private final Runnable release;
   private final Waits waits;
   private final Consumer<DiskException> onUnreadable;
 
-  StretchRegion(Stretch stretch, Waits waits, Consumer<DiskException> onUnreadable) {
-    super(stretch.file(), stretch.offset(), stretch.length());
-    this.stretch = stretch;
+  StretchRegion(Stretch.Piece piece, Runnable release, Waits waits, Consumer<DiskException> onUnreadable) {
+    super(piece.file(), piece.offset(), piece.length());
+    this.piece = piece;
+    this.release = release;
     this.waits = waits;
     this.onUnreadable = onUnreadable;
   }
@@ -32,7 +34,7 @@ final class StretchRegion extends DefaultFileRegion {
       return super.transferTo(target, position);
     } catch (IOException either) {
       try {
-        stretch.file().read(ByteBuffer.allocate(PROBE_BYTES), stretch.offset() + position);
+        piece.file().read(ByteBuffer.allocate(PROBE_BYTES), piece.offset() + position);
       } catch (IOException unreadable) {
         onUnreadable.accept(new DiskException("a read of a pack failed", unreadable));
       }
@@ -44,6 +46,6 @@ final class StretchRegion extends DefaultFileRegion {
 
   @Override
   protected void deallocate() {
-    stretch.release().run();
+    release.run();
   }
 }

@@ -51,6 +51,7 @@ final class Channels {
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
   private final History history = new History();
+  private volatile @Nullable View latest;
   private long beats;
 
   Channels(Workshop shop) {
@@ -134,6 +135,7 @@ final class Channels {
   }
 
   private void deliver(View view, List<Poll> polls, boolean heartbeat) {
+    latest = view;
     history.note(view, shop.nowMs());
     Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
     channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
@@ -206,6 +208,11 @@ final class Channels {
   private void close(Channel channel) {
     channels.remove(new Key(channel.build, channel.cohort), channel);
     channel.close();
+  }
+
+  /** The view of the last beat; null before the first. */
+  @Nullable View latestView() {
+    return latest;
   }
 
   long heapBytes() {

@@ -7,7 +7,14 @@ import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.node.store.Holding;
+import fleetwarm.protocol.Hash;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +31,7 @@ final class Edition {
   private static final long DOWNLOAD_BYTES = 1 << 20;
 
   /** A follower reads what the sockets' buffers hold before it asks for more. */
-  private static final long RETURN_MS = 60_000;
+  static final long RETURN_MS = 60_000;
 
   /** What a slice has achieved. */
   enum Progress {
@@ -60,7 +67,13 @@ final class Edition {
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
   private final AtomicInteger downloads = new AtomicInteger();
   private volatile long awaitedUntilMs = Long.MIN_VALUE;
-  private volatile @Nullable SegmentFile file;
+
+  /** A stored pack's file and then one for the rest, or either alone. */
+  private final List<SegmentFile> files = new CopyOnWriteArrayList<>();
+
+  private volatile @Nullable StoredPack stored;
+  private @Nullable SegmentFile growing;
+  private @Nullable Path draft;
   private @Nullable Errand errand;
   private int segments;
   private long bytes;
@@ -90,13 +103,96 @@ final class Edition {
     state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
   }
 
-  /** The plan must have been made after the view was taken. */
-  synchronized void beginPack(PackPlan plan, View view) {
+  /**
+   * The plan must have been made after the view was taken. A pack that is to be {@linkplain #store
+   * stored} needs a draft.
+   */
+  synchronized void beginPack(PackPlan plan, View view, @Nullable Path itsDraft) {
+    draft = itsDraft;
     long rest = plan.hasEveryRoutine() ? view.end() : 0;
     whole = Need.allAfter(plan.hasEveryEntry() ? 0 : rest);
     errand =
         new Errand(
             new Names(plan.names(), shop.shelf(), build, Need.allAfter(rest), view.end()), view);
+  }
+
+  /**
+   * Begins with a stored pack, after which the rest of the view is to be written. Returns its
+   * label; or null, and closes the edition, if the pack is of no use.
+   */
+  @Nullable PackLabel beginWith(StoredPack pack, View view) {
+    Spool spool = shop.room().spool;
+    SegmentFile file = null;
+    try {
+      FileChannel channel = spool.open(pack.path);
+      file = new SegmentFile(spool, channel, this::dropDamaged);
+      PackFooter footer = PackFooter.read(channel, spool);
+      PackLabel label = footer.label();
+      // Entries that follow a pack are not sorted by hotness, so they must not be most of it.
+      if (label.build().id().equals(build)
+          && label.fits(view, shop.sealer())
+          && shop.shelf().build(build.fingerprint()).bytes() <= 2 * label.build().bytes()) {
+        file.load(footer.frames());
+        pack.label = label;
+        adopt(pack, file, footer, view);
+        return label;
+      }
+      spool.packs.remove(pack);
+    } catch (Spool.OutOfFiles later) {
+      // A later turn finds a file.
+    } catch (NoSuchFileException deleted) {
+      spool.packs.remove(pack);
+    } catch (IOException | MalformedException e) {
+      shop.log().warn("the stored pack {} is made anew: {}", pack.path, e.getMessage());
+      spool.packs.remove(pack);
+    }
+    if (file != null) {
+      file.release();
+    }
+    close();
+    return null;
+  }
+
+  private synchronized void adopt(StoredPack pack, SegmentFile file, PackFooter footer, View view) {
+    if (closed) {
+      file.release();
+      return;
+    }
+    stored = pack;
+    files.add(file);
+    for (PackFooter.Frame frame : footer.frames()) {
+      count(frame.chain(), frame.bytes());
+      scribe.continueAfter(frame.chain());
+    }
+    long covered = footer.label().covered();
+    whole = Need.allAfter(footer.label().wholeAfter());
+    state = new State(segments, bytes, covered, Cursor.START.position(), shop.nowMs());
+    Names rest = new Names(List.of(), shop.shelf(), build, Need.allAfter(covered), view.end());
+    errand = new Errand(rest, view);
+  }
+
+  /** Stores a pack that has just been written whole, if it has a draft. */
+  synchronized void store(Holding madeOf, String cohort, long digest, long costMs, boolean wasHurried) {
+    SegmentFile file = growing;
+    Path path = draft;
+    draft = null;
+    if (closed || file == null || path == null) {
+      return;
+    }
+    growing = null;
+    Hash keyId = SealedSegment.keyId(shop.sealer(), build.fingerprint());
+    PackLabel label =
+        new PackLabel(
+            madeOf, cohort, keyId, state.covered(), state.position(), whole.after(), digest, costMs, wasHurried);
+    try {
+      stored = file.store(path, label);
+    } catch (IOException e) {
+      shop.log().warn("cannot store a pack: {}", e.toString());
+    }
+  }
+
+  boolean isStored() {
+    return stored != null;
   }
 
   /** Writes a slice of what is lacking of the view; see {@link SegmentWriter#hurry}. */
@@ -135,9 +231,8 @@ final class Edition {
     try {
       for (Segment segment : slice) {
         SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
-        openFile().append(sealed.frame());
-        lengthAtChain.put(sealed.chain(), ++segments);
-        bytes += sealed.bytes();
+        openFile().append(sealed);
+        count(sealed.chain(), sealed.bytes());
       }
       return true;
     } catch (IOException e) {
@@ -146,14 +241,18 @@ final class Edition {
     }
   }
 
+  private void count(long chain, int itsBytes) {
+    lengthAtChain.put(chain, ++segments);
+    bytes += itsBytes;
+  }
+
   /** An edition with no segment needs no file. */
   private SegmentFile openFile() throws IOException {
-    SegmentFile open = file;
-    if (open == null) {
-      open = new SegmentFile(shop.room().spool, this::dropDamaged);
-      file = open;
+    if (growing == null) {
+      growing = new SegmentFile(shop.room().spool, draft, this::dropDamaged);
+      files.add(growing);
     }
-    return open;
+    return growing;
   }
 
   private void fail(IOException cause) {
@@ -166,6 +265,10 @@ final class Edition {
 
   private void dropDamaged() {
     shop.log().warn("a pack's file is damaged, so check this disk; the pack is made anew");
+    StoredPack pack = stored;
+    if (pack != null) {
+      shop.room().spool.packs.remove(pack);
+    }
     close();
   }
 
@@ -189,19 +292,46 @@ final class Edition {
 
   /** At least one segment of a state; null if the edition is closed. */
   @Nullable Stretch hold(int first, int end) {
-    SegmentFile open = file;
-    Stretch held = open == null ? null : open.hold(first, end);
+    Stretch held = holdInFiles(first, end);
     if (held == null || held.length() < DOWNLOAD_BYTES) {
       return held;
     }
     downloads.incrementAndGet();
-    Runnable release =
+    noteDownload();
+    return held.onRelease(
         () -> {
-          awaitedUntilMs = shop.nowMs() + RETURN_MS;
+          noteDownload();
           downloads.decrementAndGet();
-          held.release().run();
-        };
-    return new Stretch(held.nonces(), held.file(), held.offset(), held.length(), release);
+        });
+  }
+
+  private @Nullable Stretch holdInFiles(int first, int end) {
+    Stretch held = null;
+    int before = 0;
+    for (SegmentFile file : files) {
+      int count = file.segments();
+      if (first < before + count && end > before) {
+        Stretch more = file.hold(Math.max(first - before, 0), Math.min(end - before, count));
+        if (more == null) {
+          break;
+        }
+        held = held == null ? more : held.followedBy(more);
+      }
+      before += count;
+    }
+    if (held != null && held.nonces().size() < end - first) {
+      held.release().run();
+      return null;
+    }
+    return held;
+  }
+
+  private void noteDownload() {
+    awaitedUntilMs = shop.nowMs() + RETURN_MS;
+    StoredPack pack = stored;
+    if (pack != null) {
+      pack.noteDownload();
+    }
   }
 
   /** Whether a follower is reading much of it, or may be back for the rest. */
@@ -229,10 +359,7 @@ final class Edition {
       closed = true;
       errand = null;
       scribe.close();
-      SegmentFile open = file;
-      if (open != null) {
-        open.release();
-      }
+      files.forEach(SegmentFile::release);
     }
   }
 }

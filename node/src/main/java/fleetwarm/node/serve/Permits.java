@@ -16,38 +16,41 @@ final class Permits {
   private static final int MOST = 4;
 
   private final Spool spool;
-  private final Map<Press, LongSupplier> unwrittenBytes = new HashMap<>();
-  private final Set<Press> refused = new LinkedHashSet<>();
+  private final Map<Runnable, LongSupplier> unwrittenBytes = new HashMap<>();
+  private final Set<Runnable> refused = new LinkedHashSet<>();
 
   Permits(Spool spool) {
     this.spool = spool;
   }
 
-  /** A press that is alone always gets one, since its pack may be far smaller than its build. */
-  synchronized boolean take(Press press, LongSupplier unwritten) {
+  /**
+   * A holder that is alone always gets one, since its pack may be far smaller than its build. One
+   * that is refused is run when it should ask again.
+   */
+  synchronized boolean take(Runnable holder, LongSupplier unwritten) {
     long claimed = unwrittenBytes.values().stream().mapToLong(LongSupplier::getAsLong).sum();
     boolean fits = claimed + unwritten.getAsLong() <= spool.roomBytes();
     if (!unwrittenBytes.isEmpty() && (unwrittenBytes.size() == MOST || !fits)) {
-      refused.add(press);
+      refused.add(holder);
       return false;
     }
-    refused.remove(press);
-    unwrittenBytes.put(press, unwritten);
+    refused.remove(holder);
+    unwrittenBytes.put(holder, unwritten);
     return true;
   }
 
   /** Has those that were refused ask again at once. */
-  void giveBack(Press press) {
-    List<Press> next;
+  void giveBack(Runnable holder) {
+    List<Runnable> next;
     synchronized (this) {
-      refused.remove(press);
-      if (unwrittenBytes.remove(press) == null) {
+      refused.remove(holder);
+      if (unwrittenBytes.remove(holder) == null) {
         return;
       }
       next = List.copyOf(refused);
       refused.clear();
     }
-    next.forEach(Press::wake);
+    next.forEach(Runnable::run);
   }
 
   /** Whether packs are waiting for cores, and not just for room. */

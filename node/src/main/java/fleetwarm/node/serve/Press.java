@@ -4,7 +4,8 @@ import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,10 @@ final class Press {
   private final Editions editions;
   private final Reports reports;
   private final Runnable afterSlice;
+
+  /** Stored packs that have yet to be loaded, the oldest first. */
+  private final Queue<StoredPack> unloaded = new ArrayDeque<>();
+
   private @Nullable Printing running;
   private volatile boolean isStuck;
   private Basis begun = new Basis(0, 0);
@@ -77,6 +82,7 @@ final class Press {
     if (printing == null || progress == Progress.MORE) {
       return;
     }
+    begun = new Basis(printing.entries(), begun.reports());
     boolean isServed = printing.edition.equals(editions.current());
     if (progress == Progress.DONE) {
       servedDigest = printing.digest();
@@ -118,7 +124,7 @@ final class Press {
         !shop.room().isLarge(build) || shop.nowMs() - lastAtMs >= PAUSE_WHILE_SEEDED_MS;
     boolean isWanted = isQuiet || (bootedAtMs > lastAtMs && hasWaited);
     boolean isDue = editions.current() == null ? isQuiet : isWanted && isStale();
-    if (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs())) {
+    if (!unloaded.isEmpty() || (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs()))) {
       start(build, view);
     }
   }
@@ -135,15 +141,24 @@ final class Press {
         && shop.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
-  /** Does nothing while a pack is being built, or others have the permits, files or room. */
+  /**
+   * Loads a stored pack, or else builds one. Does nothing while a pack is under way, or others have
+   * the permits, files or room.
+   */
   void start(Holding build, View view) {
     if (running != null || !shop.room().spool.hasFilesLeft()) {
       return;
     }
     boolean isFirst = editions.current() == null;
-    Printing next = new Printing(shop, build.id(), view, () -> isFirst && mustHurry(), afterSlice);
-    LongSupplier unwritten = () -> Math.max(0, build.bytes() - next.edition.bytes());
-    if (shop.room().isLarge(build) && !shop.room().permits.take(this, unwritten)) {
+    if (isFirst && unloaded.isEmpty()) {
+      unloaded.addAll(shop.room().spool.packs.of(build.id(), reports.cohort));
+    }
+    StoredPack stored = unloaded.poll();
+    boolean mayHurry = isFirst && stored == null;
+    Printing next = new Printing(shop, build, view, () -> mayHurry && mustHurry(), afterSlice);
+    if (stored == null
+        && shop.room().isLarge(build)
+        && !shop.room().permits.take(afterSlice, next::unwrittenBytes)) {
       return;
     }
     begun = new Basis(build.entries(), reports.version());
@@ -152,7 +167,11 @@ final class Press {
     if (isFirst) {
       editions.install(running.edition);
     }
-    running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+    if (stored != null) {
+      running.load(stored);
+    } else {
+      running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+    }
   }
 
   /** Half of a pack's time is compression, which can be made up for once no other pack waits. */
@@ -176,11 +195,6 @@ final class Press {
     }
   }
 
-  /** Any thread may call this. */
-  void wake() {
-    afterSlice.run();
-  }
-
   void close() {
     if (running != null) {
       running.edition.close();
@@ -191,6 +205,6 @@ final class Press {
   private void end() {
     running = null;
     isStuck = false;
-    shop.room().permits.giveBack(this);
+    shop.room().permits.giveBack(afterSlice);
   }
 }

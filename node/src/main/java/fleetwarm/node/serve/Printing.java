@@ -2,52 +2,75 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
-import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * Plans and writes one pack on the press threads. Each slice is a task of its own, so a large pack
- * holds up no other.
+ * Plans, writes and stores one pack on the press threads, or loads a stored one. Each slice is a
+ * task of its own, so a large pack holds up no other.
  */
 final class Printing {
   final Edition edition;
 
   private final Workshop shop;
-  private final BuildId build;
+  private final Holding build;
   private final View view;
   private final BooleanSupplier isHurried;
   private final Runnable afterSlice;
-  private final Runnable whenBuilt;
+  private Runnable whenWhole = () -> {};
   private volatile Progress progress = Progress.MORE;
 
   // Read these only once the progress is no longer MORE.
+  private long entries;
   private long digest;
   private long costMs;
   private boolean wasHurried;
 
   Printing(
-      Workshop shop, BuildId build, View view, BooleanSupplier isHurried, Runnable afterSlice) {
+      Workshop shop, Holding build, View view, BooleanSupplier isHurried, Runnable afterSlice) {
     this.isHurried = isHurried;
     this.view = view;
     this.shop = shop;
     this.build = build;
     this.afterSlice = afterSlice;
-    edition = new Edition(shop, build, view);
-    whenBuilt = shop.begin(Steps.Step.PACK);
+    edition = new Edition(shop, build.id(), view);
+    entries = build.entries();
   }
 
   /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
   void start(Reports reports, OptionalLong served) {
+    Runnable timed = shop.begin(Steps.Step.PACK);
+    whenWhole =
+        () -> {
+          timed.run();
+          edition.store(build, reports.cohort, digest, costMs, wasHurried);
+        };
     later(
         () -> {
           int places = shop.room().budgets.planPlaces();
-          PackPlan plan = PackPlan.of(shop.shelf(), build, reports.ranking(), places);
+          PackPlan plan = PackPlan.of(shop.shelf(), build.id(), reports.ranking(), places);
           digest = plan.digest();
           if (served.equals(OptionalLong.of(digest))) {
             edition.close();
           } else {
-            edition.beginPack(plan, view);
+            PackFolder folder = shop.room().spool.packs;
+            boolean isKept = shop.room().isLarge(build) && folder.takes(build.id(), reports.cohort);
+            edition.beginPack(plan, view, isKept ? folder.draft() : null);
+          }
+        });
+  }
+
+  /** Closes the edition if the pack turns out to be of no use. */
+  void load(StoredPack pack) {
+    later(
+        () -> {
+          PackLabel label = edition.beginWith(pack, view);
+          if (label != null) {
+            entries = label.build().entries();
+            digest = label.digest();
+            costMs = label.costMs();
+            wasHurried = label.wasHurried();
           }
         });
   }
@@ -71,7 +94,7 @@ final class Printing {
               Progress made = edition.advance(/* isPack= */ true, hurries);
               costMs += shop.nowMs() - startMs;
               if (made == Progress.DONE) {
-                whenBuilt.run();
+                whenWhole.run();
               }
               if (made == Progress.MORE) {
                 resume();
@@ -84,6 +107,16 @@ final class Printing {
 
   Progress progress() {
     return progress;
+  }
+
+  /** At most. Any thread may ask. */
+  long unwrittenBytes() {
+    return Math.max(0, build.bytes() - edition.bytes());
+  }
+
+  /** How many the build had when the pack was planned. */
+  long entries() {
+    return entries;
   }
 
   long digest() {

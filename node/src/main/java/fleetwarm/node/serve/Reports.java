@@ -16,9 +16,10 @@ final class Reports {
   /** Of the instances that have booted lately, about so many report on each variant. */
   private static final int REPORTS_WANTED = 16;
 
+  final String cohort;
+
   private final TallyCache tallies;
   private final BuildId build;
-  private final String cohort;
   private final AtomicLong version = new AtomicLong();
   private final AtomicInteger recentBoots = new AtomicInteger();
   private final AtomicInteger publishersBoots = new AtomicInteger();

@@ -39,6 +39,11 @@ final class Scribe {
     this.build = build;
   }
 
+  /** Has it go on after a segment that it has not written. */
+  void continueAfter(long itsChain) {
+    chain = itsChain;
+  }
+
   /** Takes the next slice of the names. */
   List<Segment> write(Iterator<Hash> names, boolean isHurried) {
     Budgets budgets = shop.room().budgets;

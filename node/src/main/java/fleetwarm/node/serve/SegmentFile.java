@@ -1,11 +1,14 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.DiskException;
+import fleetwarm.node.serve.PackFooter.Frame;
+import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,129 +17,140 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frames of one chain, under the build's pack key. It is open until its maker and every
- * download have released it. Its maker appends, and any thread may read. The kernel sends the
- * frames unseen, so they are checked afterwards.
+ * Frames of one chain, under the build's pack key. It is open until its maker and every download
+ * have released it. Its maker appends, and any thread may read. The kernel sends the frames unseen,
+ * so they are checked afterwards.
  */
 final class SegmentFile {
-  /** The JDK copies a write to a direct buffer of the same size, and keeps that for the thread. */
-  private static final int WRITE_BYTES = 256 << 10;
-
   private final Spool spool;
   private final FileChannel file;
+  private final List<Frame> frames = new ArrayList<>();
   private final List<byte[]> nonces = new ArrayList<>();
   private final List<Long> starts = new ArrayList<>(List.of(0L));
-  private final List<Integer> checksums = new ArrayList<>();
   private final Runnable onDamaged;
 
   /** The segments that were handed out since their last check. */
   private final BitSet unchecked = new BitSet();
 
+  private @Nullable Path draft;
   private int lastChecked = -1;
-  private long bytes;
+
+  /** What it takes of the spool's room. A stored pack takes the folder's. */
+  private long chargedBytes;
+
   private int holders = 1;
 
-  SegmentFile(Spool spool, Runnable onDamaged) throws IOException {
-    this.onDamaged = onDamaged;
-    this.spool = spool;
-    file = spool.open();
+  /** An empty one, which has no name unless it is the {@code draft} of a pack. */
+  SegmentFile(Spool spool, @Nullable Path draft, Runnable onDamaged) throws IOException {
+    this(spool, draft == null ? spool.open() : spool.create(draft), onDamaged);
+    this.draft = draft;
   }
 
-  void append(byte[] frame) throws IOException {
-    for (int at = 0; at < frame.length; ) {
-      spool.waits.begin();
-      try {
-        at += file.write(ByteBuffer.wrap(frame, at, Math.min(WRITE_BYTES, frame.length - at)));
-      } finally {
-        spool.waits.end();
+  /** That of a stored pack, which is empty until it has been {@linkplain #load loaded}. */
+  SegmentFile(Spool spool, FileChannel file, Runnable onDamaged) {
+    this.onDamaged = onDamaged;
+    this.spool = spool;
+    this.file = file;
+  }
+
+  /** Reads and checks every frame, which also brings them into memory for the download. */
+  void load(List<Frame> listed) throws IOException {
+    long at = 0;
+    for (Frame frame : listed) {
+      byte[] bytes = spool.read(file, at, frame.bytes());
+      if (checksum(bytes) != frame.checksum()) {
+        throw new MalformedException("a segment is damaged");
       }
+      add(frame, bytes);
+      at += frame.bytes();
     }
-    spool.charge(frame.length);
-    int checksum = checksum(frame);
+  }
+
+  void append(SealedSegment segment) throws IOException {
+    byte[] bytes = segment.frame();
+    spool.write(file, bytes);
+    spool.charge(bytes.length);
     synchronized (this) {
-      checksums.add(checksum);
-      spool.list(this);
-      bytes += frame.length;
-      nonces.add(Sealer.nonce(frame));
-      starts.add(bytes);
+      chargedBytes += bytes.length;
+      add(new Frame(bytes.length, segment.chain(), checksum(bytes)), bytes);
     }
+  }
+
+  private synchronized void add(Frame frame, byte[] bytes) {
+    spool.list(this);
+    starts.add(starts.get(frames.size()) + bytes.length);
+    frames.add(frame);
+    nonces.add(Sealer.nonce(bytes));
+  }
+
+  /** Ends a draft and puts it among the stored packs. Nothing may be appended, even if it fails. */
+  StoredPack store(Path itsDraft, PackLabel label) throws IOException {
+    spool.write(file, new PackFooter(label, frames).encode());
+    StoredPack stored = spool.packs.store(itsDraft, label);
+    synchronized (this) {
+      draft = null;
+      spool.charge(-chargedBytes);
+      chargedBytes = 0;
+    }
+    return stored;
+  }
+
+  synchronized int segments() {
+    return frames.size();
   }
 
   /** Checks one segment, and returns its size. */
   long checkNext() {
-    Stretch stretch;
-    int checksum;
+    long offset;
+    Frame frame;
     synchronized (this) {
+      if (holders == 0) {
+        return 0;
+      }
+      holders++;
       int later = unchecked.nextSetBit(lastChecked + 1);
       lastChecked = later < 0 ? unchecked.nextSetBit(0) : later;
       unchecked.clear(lastChecked);
-      stretch = stretch(lastChecked, lastChecked + 1);
-      checksum = checksums.get(lastChecked);
-      if (stretch == null) {
-        return 0;
-      } else if (!unchecked.isEmpty()) {
+      offset = starts.get(lastChecked);
+      frame = frames.get(lastChecked);
+      if (!unchecked.isEmpty()) {
         spool.checkLater(this);
       }
     }
     try {
-      if (checksum(read(stretch)) != checksum) {
+      if (checksum(spool.read(file, offset, frame.bytes())) != frame.checksum()) {
         onDamaged.run();
       }
     } catch (EOFException cut) {
       onDamaged.run();
     } catch (IOException e) {
       throw new DiskException("a read of a pack failed", e);
+    } finally {
+      release();
     }
-    return stretch.length();
+    return frame.bytes();
   }
 
-  private static int checksum(byte[] frame) {
+  static int checksum(byte[] bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(frame);
+    checksum.update(bytes);
     return (int) checksum.getValue();
   }
 
-  private byte[] read(Stretch stretch) throws IOException {
-    byte[] frame = new byte[(int) stretch.length()];
-    spool.waits.begin();
-    try {
-      for (int at = 0; at < frame.length; ) {
-        ByteBuffer piece = ByteBuffer.wrap(frame, at, Math.min(WRITE_BYTES, frame.length - at));
-        int read = file.read(piece, stretch.offset() + at);
-        if (read < 0) {
-          throw new EOFException("a pack's file has been cut");
-        }
-        at += read;
-      }
-      return frame;
-    } finally {
-      spool.waits.end();
-      stretch.release().run();
-    }
-  }
-
-  /** The segments from one up to, and without, another; null if the file is gone. */
+  /** The segments from one up to, and without, a later one; null if the file is gone. */
   synchronized @Nullable Stretch hold(int from, int to) {
-    if (holders > 0 && from < to) {
-      if (unchecked.isEmpty()) {
-        spool.checkLater(this);
-      }
-      unchecked.set(from, to);
-    }
-    return stretch(from, to);
-  }
-
-  private synchronized @Nullable Stretch stretch(int from, int to) {
     if (holders == 0) {
       return null;
     }
     holders++;
+    if (unchecked.isEmpty()) {
+      spool.checkLater(this);
+    }
+    unchecked.set(from, to);
     long offset = starts.get(from);
     return new Stretch(
         List.copyOf(nonces.subList(from, to)),
-        file,
-        offset,
-        starts.get(to) - offset,
+        List.of(new Stretch.Piece(file, offset, starts.get(to) - offset)),
         this::release);
   }
 
@@ -153,7 +167,10 @@ final class SegmentFile {
   synchronized void release() {
     if (--holders == 0) {
       spool.unlist(this);
-      spool.discard(file, bytes);
+      spool.discard(file, chargedBytes);
+      if (draft != null) {
+        spool.packs.delete(draft);
+      }
     }
   }
 }

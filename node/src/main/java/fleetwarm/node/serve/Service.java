@@ -57,6 +57,7 @@ public final class Service {
   private final Usage usage;
   private final Stamps stamps;
   private final WarmUp warmUp;
+  private final PackStocker stocker;
   private final NoteReader notes;
   private final Revocations revocations;
   private final Elections elections;
@@ -94,6 +95,7 @@ public final class Service {
     relayed = new Readings(shop.workers(), MAX_FETCHES, shop.log());
     elections = new Elections(shop, revocations, readings, notes);
     forebears = new Forebears(shop.shelf(), notes);
+    stocker = new PackStocker(shop, usage, revocations, channels.tallies);
     warmUp = new WarmUp(shop, usage, channels);
     shop.replica().withReplica(replica -> replica.share(usage, wallClock));
   }
@@ -114,6 +116,11 @@ public final class Service {
       channels.freeDisk();
       logFullness();
     }
+  }
+
+  /** Deletes and makes stored packs. Call every second, from a thread that may wait for the disk. */
+  public void tendPacks() {
+    stocker.tend(standing.get().isReady() ? channels.latestView() : null);
   }
 
   private void logFullness() {
@@ -381,6 +388,7 @@ public final class Service {
     if (build.entries() > 0 && !report.outcomes().isEmpty()) {
       Channel channel = channels.of(report.fingerprint(), report.cohort());
       channel.reports.add(report.outcomes(), build.entries());
+      shop.room().spool.packs.of(channel.build, channel.cohort).forEach(pack -> pack.hasNewReports = true);
     }
     long epoch = build.id().epoch();
     shop.replica()
@@ -521,7 +529,7 @@ public final class Service {
     Storeroom room = shop.room();
     return new Gauges(
         channels.heapBytes() + room.tables.bytes(),
-        room.spool.bytes(),
+        room.spool.bytes() + room.spool.packs.bytes(),
         room.spool.freeBytes(),
         room.quotas.diskBytes(),
         fullness(Scope.ALL),

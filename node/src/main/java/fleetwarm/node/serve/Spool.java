@@ -1,12 +1,16 @@
 package fleetwarm.node.serve;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Quotas;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.OpenOption;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +23,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that hold packs and feeds, and the room for them. They have no names, so they end with
- * the process however that ends, and are never synced. Any thread may call. None waits for the disk
- * while it holds the lock, which all of the node's threads need.
+ * The open files of packs and feeds, and the room for them. All but the stored {@link #packs} have
+ * no names, so they end with the process however that ends. None is ever synced. Any thread may
+ * call. None waits for the disk while it holds the lock, which all of the node's threads need.
  */
 public final class Spool implements AutoCloseable {
   /** A build at its quota fits with room to spare, while its next pack is being pressed. */
@@ -39,7 +43,11 @@ public final class Spool implements AutoCloseable {
 
   private static final long CHECK_BYTES = 8 << 20;
 
+  /** The JDK copies a write to a direct buffer of the same size, and keeps that for the thread. */
+  private static final int COPY_BYTES = 256 << 10;
+
   final Waits waits;
+  final PackFolder packs;
 
   private final Path path;
   private final Object pathLock = new Object();
@@ -71,6 +79,7 @@ public final class Spool implements AutoCloseable {
     this.freeBytes = freeBytes;
     this.clockMs = clockMs;
     path = folder.resolve("pack");
+    packs = new PackFolder(folder.resolve("packs"), quotas.diskBytes() / 2, freeBytes, clockMs, waits);
     long largestBuild = Math.min(Math.min(quotas.buildBytes(), quotas.diskBytes()), 1L << 50);
     limitBytes = Math.max(LEAST_LIMIT_BYTES, BUILDS_OF_ROOM * largestBuild);
     pausedUntilMs = clockMs.getAsLong();
@@ -166,25 +175,77 @@ public final class Spool implements AutoCloseable {
     return freeBytes.getAsLong();
   }
 
-  /** The size of all files, also of those that only a download still holds. */
+  /** The size of all files but the stored packs, also of those that only a download holds. */
   public synchronized long bytes() {
     return bytes;
   }
 
+  /** Makes a file without a name. */
   FileChannel open() throws IOException {
+    synchronized (pathLock) {
+      FileChannel file = open(path, CREATE, READ, WRITE);
+      waits.begin();
+      try {
+        Files.delete(path);
+        return file;
+      } finally {
+        waits.end();
+      }
+    }
+  }
+
+  FileChannel create(Path draft) throws IOException {
+    waits.begin();
+    try {
+      Files.createDirectories(draft.getParent());
+    } finally {
+      waits.end();
+    }
+    return open(draft, CREATE_NEW, READ, WRITE);
+  }
+
+  /** Opens a file that counts until it is {@linkplain #discard discarded}. */
+  FileChannel open(Path name, OpenOption... options) throws IOException {
     synchronized (pathLock) {
       if (files.size() >= maxFiles) {
         throw new OutOfFiles(maxFiles);
       }
       waits.begin();
       try {
-        FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
+        FileChannel file = FileChannel.open(name, options);
         files.add(file);
-        Files.delete(path);
         return file;
       } finally {
         waits.end();
       }
+    }
+  }
+
+  void write(FileChannel file, byte[] bytes) throws IOException {
+    try {
+      for (int at = 0; at < bytes.length; ) {
+        waits.begin();
+        at += file.write(ByteBuffer.wrap(bytes, at, Math.min(COPY_BYTES, bytes.length - at)));
+      }
+    } finally {
+      waits.end();
+    }
+  }
+
+  byte[] read(FileChannel file, long offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    waits.begin();
+    try {
+      for (int at = 0; at < length; ) {
+        int read = file.read(ByteBuffer.wrap(bytes, at, Math.min(COPY_BYTES, length - at)), offset + at);
+        if (read < 0) {
+          throw new EOFException("a pack's file has been cut");
+        }
+        at += read;
+      }
+      return bytes;
+    } finally {
+      waits.end();
     }
   }
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RevocationsTest {
   private static final BuildId BUILD = new BuildId(Hash.of(new byte[] {1}), 0);
   private static final Answer.Segments HEAD = new Answer.Segments(new byte[0], 1, 1, List.of());
-  private static final Stretch NOTHING = new Stretch(List.of(), null, 0, 0, () -> {});
+  private static final Stretch NOTHING = new Stretch(List.of(), List.of(), () -> {});
 
   private final BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
 

@@ -146,15 +146,7 @@ final class SimFollower {
     if (!asked.of().isAlive()) {
       return false;
     }
-    ByteBuffer body = ByteBuffer.allocate(stretch == null ? 0 : (int) stretch.length());
-    try {
-      check(
-          stretch == null || stretch.file().read(body, stretch.offset()) == stretch.length(),
-          () -> "a stretch runs past its file");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    body.flip();
+    ByteBuffer body = read(stretch);
     int breaksAt = roughly(0.2) ? world.random.nextInt(head.nonces().size() + 1) : -1;
     for (int i = 0; i < head.nonces().size() && i != breaksAt; i++) {
       byte[] frame = new byte[body.getInt(body.position())];
@@ -162,6 +154,22 @@ final class SimFollower {
       take(asked, head, opener.openSegment(head.nonces().get(i), frame));
     }
     return breaksAt < 0;
+  }
+
+  /** The stretch may be null. */
+  static ByteBuffer read(Stretch stretch) {
+    ByteBuffer body = ByteBuffer.allocate(stretch == null ? 0 : (int) stretch.length());
+    try {
+      for (Stretch.Piece piece : stretch == null ? List.<Stretch.Piece>of() : stretch.pieces()) {
+        body.limit(body.position() + (int) piece.length());
+        check(
+            piece.file().read(body, piece.offset()) == piece.length(),
+            () -> "a stretch runs past its file");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return body.flip();
   }
 
   private void take(Asked asked, Answer.Segments head, Segment segment) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** A machine: a disk, a clock that is off, and a process that can die or be paused. */
@@ -52,6 +53,7 @@ final class SimNode {
 
   long bytesPerSecond = Long.MAX_VALUE;
 
+  final UUID machineId = UUID.randomUUID();
   final Set<SimNode> cannotReach = new HashSet<>();
 
   private final World world;

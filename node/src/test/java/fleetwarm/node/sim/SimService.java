@@ -36,9 +36,11 @@ final class SimService implements AutoCloseable {
     life = node.life();
     World world = setup.world();
     Replica replica = node.replica;
+    Path folder = folderOf(setup.folder(), node);
+    folder.toFile().mkdirs();
     spool =
         new Spool(
-            setup.folder(),
+            folder,
             Quotas.STANDARD,
             4_096,
             node.disk::freeBytes,
@@ -57,6 +59,17 @@ final class SimService implements AutoCloseable {
             NOPLogger.NOP_LOGGER);
     service = new Service(shop, replica::standing, () -> Instant.ofEpochMilli(world.nowMs()));
     node.after(0, this::beat);
+    node.after(0, this::tendPacks);
+  }
+
+  /** It outlasts a wipe of the node's store, as a folder of packs may. */
+  static Path folderOf(Path all, SimNode node) {
+    return all.resolve(node.machineId.toString());
+  }
+
+  private void tendPacks() {
+    service.tendPacks();
+    node.after(1_000, this::tendPacks);
   }
 
   private Executor oneThread(World world) {
