@@ -1,14 +1,18 @@
 package fleetwarm.node.replica;
 
+import fleetwarm.node.replica.PeerMessage.Body;
+import fleetwarm.node.replica.PeerMessage.TellLate;
 import fleetwarm.node.replica.PeerMessage.TellUses;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Tells every peer of each build's last use, so that this outlasts the node that served it. A peer
- * that has started anew is told all. It goes beside the pullers, and a failure means nothing for
- * the peer's standing: an earlier release does not know the message.
+ * that has started anew is told all. It also tells them while feeds are late here. It goes beside
+ * the pullers, and a failure means nothing for the peer's standing: an earlier release does not
+ * know the messages.
  */
 final class Gossip {
   private static final long INTERVAL_MS = 200;
@@ -16,13 +20,15 @@ final class Gossip {
   private static final long GIVE_UP_MS = 30_000;
 
   private final Uses uses;
+  private final FeedLag lag;
   private final Self self;
   private final Host host;
   private final List<Peer> peers;
   private final Map<Peer, Teller> tellers = new HashMap<>();
 
-  Gossip(Uses uses, Self self, List<Peer> peers, Host host) {
+  Gossip(Uses uses, FeedLag lag, Self self, List<Peer> peers, Host host) {
     this.uses = uses;
+    this.lag = lag;
     this.self = self;
     this.host = host;
     this.peers = peers;
@@ -33,8 +39,12 @@ final class Gossip {
     peers.forEach(peer -> tellers.computeIfAbsent(peer, Teller::new).tick());
   }
 
-  void hear(TellUses told) {
-    told.uses().forEach(uses::hear);
+  void hear(Body request) {
+    if (request instanceof TellUses told) {
+      told.uses().forEach(uses::hear);
+    } else if (request instanceof TellLate) {
+      lag.noteLatePeer();
+    }
   }
 
   /** Keeps one peer up to date. */
@@ -42,8 +52,8 @@ final class Gossip {
     private final Peer peer;
     private long toldIncarnation;
     private long toldVersion;
-    private long dueMs = host.nowMs();
-    private Runnable giveUp = () -> {};
+    private final Topic ofUses = new Topic();
+    private final Topic ofLag = new Topic();
 
     Teller(Peer peer) {
       this.peer = peer;
@@ -51,31 +61,42 @@ final class Gossip {
 
     void tick() {
       Greeting last = peer.greeting;
-      if (host.nowMs() < dueMs || last == null || !self.isSameCluster(last)) {
+      if (last == null || !self.isSameCluster(last)) {
         return;
       }
       long incarnation = last.incarnations().own();
       long after = incarnation == toldIncarnation ? toldVersion : 0;
       long version = uses.version();
-      if (version != after) {
-        tell(incarnation, version, uses.since(after));
+      if (version != after && ofUses.isDue()) {
+        ofUses.tell(new TellUses(uses.since(after)), from -> noteTold(from, incarnation, version));
+      }
+      if (lag.isLateHere() && ofLag.isDue()) {
+        ofLag.tell(new TellLate(), from -> {});
       }
     }
 
-    private void tell(long incarnation, long version, List<LastUse> news) {
-      giveUp.run();
-      dueMs = host.nowMs() + GIVE_UP_MS;
-      PeerMessage message = new PeerMessage(self.greeting(List.of()), new TellUses(news));
-      giveUp = host.network().send(peer.seat, message, new Telling(incarnation, version));
+    private void noteTold(Greeting from, long incarnation, long version) {
+      if (from.incarnations().own() == incarnation && self.isSameCluster(from)) {
+        toldIncarnation = incarnation;
+        toldVersion = version;
+      }
     }
 
-    private final class Telling implements Network.Listener {
-      private final long incarnation;
-      private final long version;
+    /** Sends one kind of message, one at a time. */
+    private final class Topic implements Network.Listener {
+      private long dueMs = host.nowMs();
+      private Runnable giveUp = () -> {};
+      private Consumer<Greeting> onTold = from -> {};
 
-      Telling(long incarnation, long version) {
-        this.incarnation = incarnation;
-        this.version = version;
+      boolean isDue() {
+        return host.nowMs() >= dueMs;
+      }
+
+      void tell(Body news, Consumer<Greeting> then) {
+        giveUp.run();
+        dueMs = host.nowMs() + GIVE_UP_MS;
+        onTold = then;
+        giveUp = host.network().send(peer.seat, new PeerMessage(self.greeting(List.of()), news), this);
       }
 
       @Override
@@ -83,11 +104,7 @@ final class Gossip {
 
       @Override
       public void onReply(PeerMessage reply) {
-        Greeting from = reply.greeting();
-        if (from.incarnations().own() == incarnation && self.isSameCluster(from)) {
-          toldIncarnation = incarnation;
-          toldVersion = version;
-        }
+        onTold.accept(reply.greeting());
         dueMs = host.nowMs() + INTERVAL_MS;
       }
 

@@ -83,6 +83,14 @@ public record PeerMessage(Greeting greeting, Body body) {
     }
   }
 
+  /** Tells that the sender's feeds are late, so that publishes slow; answered by {@link Nothing}. */
+  public record TellLate() implements Body {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(8);
+    }
+  }
+
   /**
    * Requests for the entries or chunks of several builds, or the replies to the first so many. An
    * earlier release does not know it, so it goes only to a peer that answers {@link Nothing} with
@@ -121,6 +129,7 @@ public record PeerMessage(Greeting greeting, Body body) {
       case 4 -> new GetChunks(BuildId.read(in), Lists.read(in, Hash::read));
       case 5 -> new Values(Lists.read(in, ByteReader::bytes));
       case 6 -> new TellUses(Lists.read(in, LastUse::read));
+      case 8 -> new TellLate();
       default -> throw new MalformedException("unknown kind of peer message " + kind);
     };
   }

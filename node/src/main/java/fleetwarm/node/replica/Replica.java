@@ -99,9 +99,9 @@ public final class Replica {
     return roster.names().indexOf(self.members().selfName());
   }
 
-  /** From now on, tells the peers of these uses, and adds theirs. */
-  public void share(Uses uses, InstantSource wallClock) {
-    gossip = new Gossip(uses, self, rounds.peers(), host);
+  /** From now on, tells the peers of these uses and of late feeds, and hears of theirs. */
+  public void share(Uses uses, FeedLag lag, InstantSource wallClock) {
+    gossip = new Gossip(uses, lag, self, rounds.peers(), host);
     gaps = new Gaps(self, store, host, wallClock);
   }
 
@@ -201,8 +201,8 @@ public final class Replica {
     if (gaps != null && peer != null) {
       gaps.hear(peer.seat, caller);
     }
-    if (gossip != null && request.body() instanceof PeerMessage.TellUses told) {
-      gossip.hear(told);
+    if (gossip != null) {
+      gossip.hear(request.body());
     }
     return new PeerMessage(
         self.greeting(peer == null ? List.of() : peer.sightings()),

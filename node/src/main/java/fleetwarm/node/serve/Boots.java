@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,14 @@ import java.util.function.BiConsumer;
  */
 final class Boots {
   private final Workshop shop;
+  private final FeedLag lag;
   private final BiConsumer<View, List<Poll>> onView;
   private List<Poll> waiting = new ArrayList<>();
   private boolean isAsking;
 
-  Boots(Workshop shop, BiConsumer<View, List<Poll>> onView) {
+  Boots(Workshop shop, FeedLag lag, BiConsumer<View, List<Poll>> onView) {
     this.shop = shop;
+    this.lag = lag;
     this.onView = onView;
   }
 
@@ -39,7 +42,7 @@ final class Boots {
         .promptView(
             view -> {
               ask();
-              serve(view, Laggards.holdBack(boots, view, shop, this::serve));
+              serve(view, Laggards.holdBack(boots, view, shop, lag, this::serve));
             },
             refusal -> {
               ask();

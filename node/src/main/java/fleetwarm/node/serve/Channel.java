@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
@@ -27,7 +28,18 @@ final class Channel {
   private static final long DESERTED_MS = 250;
 
   /** A poll, and the end of the view that came with it. */
-  private record Held(Poll poll, long needed) {}
+  private static final class Held {
+    final Poll poll;
+    final long needed;
+
+    /** Since when it has had news to wait for. */
+    long dueSinceMs = Long.MAX_VALUE;
+
+    Held(Poll poll, long needed) {
+      this.poll = poll;
+      this.needed = needed;
+    }
+  }
 
   final BuildId build;
   final String cohort;
@@ -44,12 +56,14 @@ final class Channel {
   private final Workshop shop;
   private final Editions editions;
   private final Press press;
+  private final FeedLag lag;
   private final Consumer<Poll> reroute;
   private final List<Held> held = new ArrayList<>();
   private final AtomicInteger connectedReaders = new AtomicInteger();
   private final AtomicInteger connectedPublishers = new AtomicInteger();
   private final AtomicInteger heldBoots = new AtomicInteger();
   private long restUntilMs = Long.MIN_VALUE;
+  private volatile long wokenAtMs;
   private volatile long restingAt;
   private volatile long dormantUntilMs = Long.MIN_VALUE;
   private volatile long bulkyUntilMs = Long.MIN_VALUE;
@@ -69,9 +83,10 @@ final class Channel {
   private boolean working;
 
   /** {@code reroute} takes the polls that are left when the channel closes. */
-  Channel(Workshop shop, BuildId build, String cohort, TallyCache tallies, Consumer<Poll> reroute) {
+  Channel(Workshop shop, BuildId build, String cohort, TallyCache tallies, FeedLag lag, Consumer<Poll> reroute) {
     this.shop = shop;
     this.build = build;
+    this.lag = lag;
     this.reroute = reroute;
     this.cohort = cohort;
     reports = new Reports(tallies, build, cohort, shop.nowMs());
@@ -206,18 +221,18 @@ final class Channel {
     hasWork = true;
     if (!working && latest != null) {
       working = true;
+      wokenAtMs = shop.nowMs();
       Runnable queued = shop.begin(Steps.Step.QUEUE);
       if (shop.nowMs() < bulkyUntilMs) {
-        long sinceMs = shop.nowMs();
-        shop.bulk().execute(() -> workInBulk(sinceMs, queued));
+        shop.bulk().execute(() -> workInBulk(queued));
       } else {
         shop.workers().execute(() -> work(queued));
       }
     }
   }
 
-  private void workInBulk(long sinceMs, Runnable queued) {
-    shop.room().noteWait(sinceMs, shop.nowMs());
+  private void workInBulk(Runnable queued) {
+    shop.room().noteWait(wokenAtMs, shop.nowMs());
     work(queued);
   }
 
@@ -253,7 +268,7 @@ final class Channel {
     if (closed || !now.id().equals(build)) {
       press.close();
       editions.close();
-      held.forEach(left -> reroute.accept(left.poll()));
+      held.forEach(left -> reroute.accept(left.poll));
       held.clear();
       return false;
     }
@@ -268,7 +283,7 @@ final class Channel {
     boolean isResting = shop.nowMs() < restUntilMs && now.lastSequence() == restingAt;
     if (!isResting || held.size() != followers) {
       followers = held.size();
-      publishers = (int) held.stream().filter(each -> !each.poll().reply().isReader()).count();
+      publishers = (int) held.stream().filter(each -> !each.poll.reply().isReader()).count();
     }
     Turn turn = new Turn(shop, editions, press, now, view, crowd());
     if (!isResting) {
@@ -291,8 +306,15 @@ final class Channel {
   }
 
   private boolean serve(Turn turn, Held waiting) {
-    boolean isAnswered = turn.serve(waiting.poll(), waiting.needed());
-    if (isAnswered && waiting.poll().isBoot()) {
+    int idleBefore = turn.idle().size();
+    boolean isAnswered = turn.serve(waiting.poll, waiting.needed);
+    if (turn.idle().size() > idleBefore || waiting.poll.isBoot()) {
+      waiting.dueSinceMs = Long.MAX_VALUE;
+    } else {
+      waiting.dueSinceMs = Math.min(waiting.dueSinceMs, wokenAtMs);
+      lag.noteWait(waiting.dueSinceMs);
+    }
+    if (isAnswered && waiting.poll.isBoot()) {
       heldBoots.decrementAndGet();
     }
     return isAnswered;

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Bookmark;
+import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer.Refused;
@@ -45,6 +46,7 @@ final class Channels {
   private record Stock(Channel channel, long heapBytes, long awaitedAtMs, long usedAtMs) {}
 
   final TallyCache tallies;
+  final FeedLag lag;
 
   private final Workshop shop;
   private final Boots boots;
@@ -57,7 +59,8 @@ final class Channels {
   Channels(Workshop shop) {
     this.shop = shop;
     tallies = new TallyCache(shop);
-    boots = new Boots(shop, this::boot);
+    lag = new FeedLag(shop::nowMs);
+    boots = new Boots(shop, lag, this::boot);
   }
 
   Channel of(Hash fingerprint, String asked) {
@@ -65,7 +68,7 @@ final class Channels {
     Channel channel =
         channels.computeIfAbsent(
             new Key(shop.shelf().build(fingerprint).id(), cohort),
-            key -> new Channel(shop, key.build(), cohort, tallies, this::follow));
+            key -> new Channel(shop, key.build(), cohort, tallies, lag, this::follow));
     channel.usedAtMs = shop.nowMs();
     return channel;
   }
@@ -118,8 +121,9 @@ final class Channels {
             view -> {
               asking.run();
               if (view.isComplete()) {
+                lag.noteWait(askedAtMs);
                 boolean isPrompt = shop.nowMs() - askedAtMs <= PROMPT_MS;
-                List<Poll> served = Laggards.holdBack(polls, view, shop, this::deliverLate);
+                List<Poll> served = Laggards.holdBack(polls, view, shop, lag, this::deliverLate);
                 deliver(view, served, heartbeat && isPrompt);
               } else {
                 // Any answer to a poll passes for complete.

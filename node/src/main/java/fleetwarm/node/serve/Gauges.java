@@ -10,6 +10,7 @@ import java.util.Map;
  * What the metrics show beside a node's status.
  *
  * @param packHeapBytes an estimate of the heap that packs, feeds and reports hold
+ * @param publishBytesPerSecond the rate at which publishes are let in
  * @param services of the followed builds, by their followers' keys
  * @param builds all of them, also those that the status has no room for
  */
@@ -18,6 +19,7 @@ public record Gauges(
     long packFileBytes,
     long freeBytes,
     long diskQuotaBytes,
+    long publishBytesPerSecond,
     Fullness fullness,
     List<Census.Group> followers,
     Map<Hash, String> services,

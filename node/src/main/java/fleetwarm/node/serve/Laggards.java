@@ -1,5 +1,6 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
 import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ final class Laggards {
    * each with a view that speaks for them, or are refused.
    */
   static List<Poll> holdBack(
-      List<Poll> polls, View view, Workshop shop, BiConsumer<View, List<Poll>> later) {
+      List<Poll> polls, View view, Workshop shop, FeedLag lag, BiConsumer<View, List<Poll>> later) {
     List<Poll> prompt = new ArrayList<>();
     Map<Hash, List<Poll>> lagging = new LinkedHashMap<>();
     for (Poll poll : polls) {
@@ -27,12 +28,14 @@ final class Laggards {
     }
     lagging.forEach(
         (build, its) -> {
+          long sinceMs = shop.nowMs();
           Runnable pull = shop.begin(Steps.Step.PULL);
           shop.replica()
               .completeView(
                   build,
                   next -> {
                     pull.run();
+                    lag.noteWait(sinceMs);
                     later.accept(next, its);
                   },
                   refusal -> its.forEach(poll -> poll.reply().answer(refusal)));

@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The entry point for every request of a client. Any thread may call it. */
@@ -56,6 +57,7 @@ public final class Service {
   private final Channels channels;
   private final Usage usage;
   private final Stamps stamps;
+  private final PublishPacer pacer;
   private final WarmUp warmUp;
   private final PackStocker stocker;
   private final NoteReader notes;
@@ -80,6 +82,7 @@ public final class Service {
     this.shop = shop;
     this.standing = standing;
     channels = new Channels(shop);
+    pacer = new PublishPacer(channels.lag, shop::nowMs);
     usage = new Usage(shop, wallClock);
     stamps = new Stamps(wallClock);
     notes = new NoteReader(shop.shelf());
@@ -97,12 +100,13 @@ public final class Service {
     forebears = new Forebears(shop.shelf(), notes);
     stocker = new PackStocker(shop, usage, revocations, channels.tallies);
     warmUp = new WarmUp(shop, usage, channels);
-    shop.replica().withReplica(replica -> replica.share(usage, wallClock));
+    shop.replica().withReplica(replica -> replica.share(usage, channels.lag, wallClock));
   }
 
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
     channels.beat();
+    pacer.beat();
     elections.beat(standing.get().isReady());
     if (standing.get().serves()) {
       warmUp.advance();
@@ -330,6 +334,22 @@ public final class Service {
           }
           reply.answer(answer);
         };
+    if (!hasCode(publish)) {
+      store(publish, reply.scope(), added -> {}, then);
+      return;
+    }
+    long bytes =
+        publish.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum()
+            + publish.entries().stream().mapToLong(entry -> entry.encoded().length).sum();
+    Consumer<Answer> paced = then.andThen(answer -> pacer.answered());
+    pacer.submit(
+        bytes,
+        () -> store(publish, reply.scope(), added -> pacer.refund(bytes - added), paced),
+        () -> then.accept(new Refused(Reason.BUSY, "publishes come faster than feeds are sent")));
+  }
+
+  /** {@code onAdded} gets the bytes by which the store has grown. */
+  private void store(Request.Publish publish, Scope scope, LongConsumer onAdded, Consumer<Answer> then) {
     shop.replica()
         .withReplicaAndStore(
             publish.entries().size() > FEW_ENTRIES,
@@ -340,7 +360,7 @@ public final class Service {
                 stamped =
                     Revocation.isAllOf(publish)
                         ? publish
-                        : stamps.stamp(publish, reply.scope(), store);
+                        : stamps.stamp(publish, scope, store);
                 NoteCheck.check(publish, store);
               } catch (MalformedException e) {
                 then.accept(invalid(e));
@@ -349,7 +369,9 @@ public final class Service {
               if (publish.entries().stream().allMatch(Note::isTiny)
                   || !(replica.isRevokedForGood(publish.fingerprint())
                       || revocations.has(publish.fingerprint()))) {
+                long before = store.bytes();
                 replica.publish(stamped, then);
+                onAdded.accept(store.bytes() - before);
               } else {
                 then.accept(new Refused(Reason.INVALID, "the build is revoked"));
               }
@@ -532,6 +554,7 @@ public final class Service {
         room.spool.bytes() + room.spool.packs.bytes(),
         room.spool.freeBytes(),
         room.quotas.diskBytes(),
+        pacer.bytesPerSecond(),
         fullness(Scope.ALL),
         attendance.groups(shop.nowMs()),
         attendance.services(),

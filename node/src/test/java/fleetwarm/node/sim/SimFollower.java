@@ -58,10 +58,15 @@ final class SimFollower {
     world = schedule.world;
     canary = schedule.canary;
     cohort = world.anyOf(SimCanary.COHORTS);
-    // Simulated answers are not sealed, so one real exchange brings the pack key.
-    opener = new Outgoing(sealer, 0, new Request.Follow(BUILD, cohort, Cursor.START, 0));
-    Answer head = new Answer.Segments(position, 1, 1, List.of(new byte[Sealer.NONCE_BYTES]));
+    opener = openerOfSegments(sealer);
+  }
+
+  /** Simulated answers are not sealed, so one real exchange brings the pack key. */
+  static Outgoing openerOfSegments(Sealer sealer) {
+    Outgoing opener = new Outgoing(sealer, 0, new Request.Follow(BUILD, "", Cursor.START, 0));
+    Answer head = new Answer.Segments(new byte[0], 1, 1, List.of(new byte[Sealer.NONCE_BYTES]));
     opener.openAnswer(new Incoming(sealer, opener.body()).answer(head));
+    return opener;
   }
 
   void poll() {

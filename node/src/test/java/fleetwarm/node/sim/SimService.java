@@ -28,6 +28,9 @@ final class SimService implements AutoCloseable {
   final SimNode node;
   final Service service;
 
+  /** What each turn of a channel takes on top, as if compressing were slow. */
+  long extraTurnMs;
+
   private final int life;
   private final Spool spool;
 
@@ -51,8 +54,8 @@ final class SimService implements AutoCloseable {
             node.store.shelf(),
             setup.sealer(),
             new ReplicaThread(oneThread(world), replica, node.store),
-            task -> node.after(world.skewed(20), task),
-            task -> node.after(world.skewed(20), task),
+            task -> node.after(extraTurnMs + world.skewed(20), task),
+            task -> node.after(extraTurnMs + world.skewed(20), task),
             task -> node.after(world.skewed(80), task),
             new Storeroom(Quotas.STANDARD, setup.budgets(), spool),
             world::nowMs,

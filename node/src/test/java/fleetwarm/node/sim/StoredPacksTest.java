@@ -1,26 +1,16 @@
 package fleetwarm.node.sim;
 
-import static fleetwarm.node.sim.SimCanary.BUILD;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.serve.Budgets;
-import fleetwarm.node.serve.Stretch;
-import fleetwarm.protocol.Answer;
-import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.FleetKey;
-import fleetwarm.protocol.Incoming;
-import fleetwarm.protocol.Outgoing;
-import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
-import fleetwarm.protocol.SegmentReader;
 import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
@@ -179,35 +169,8 @@ class StoredPacksTest {
 
   /** The routines of a whole pack. */
   private List<String> boot() {
-    record Heard(Answer answer, Stretch stretch) {}
-    Outgoing opener = new Outgoing(cluster.sealer, 0, follow(0));
-    Answer keyed = new Answer.Segments(new byte[0], 1, 1, List.of(new byte[Sealer.NONCE_BYTES]));
-    opener.openAnswer(new Incoming(cluster.sealer, opener.body()).answer(keyed));
-    SegmentReader reader = new SegmentReader(BUILD);
-    List<String> routines = new ArrayList<>();
-    for (int answers = 0; answers < 100; answers++) {
-      List<Heard> heard = new ArrayList<>();
-      SimReply reply = new SimReply((answer, stretch) -> heard.add(new Heard(answer, stretch)));
-      cluster.serviceOf(node).service.handle(follow(reader.chain()), reply);
-      cluster.runUntil(() -> reply.ended);
-      if (heard.get(0).answer() instanceof Answer.Segments head) {
-        ByteBuffer body = SimFollower.read(heard.get(0).stretch());
-        for (byte[] nonce : head.nonces()) {
-          byte[] frame = new byte[body.getInt(body.position())];
-          body.get(frame);
-          reader.read(opener.openSegment(nonce, frame)).forEach(got -> routines.add(got.routine()));
-        }
-        if (head.position().length > 0 && !head.isPartial()) {
-          return routines;
-        }
-      } else {
-        cluster.runFor(100);
-      }
-    }
-    throw new AssertionError("no whole pack");
-  }
-
-  private static Request follow(long chain) {
-    return new Request.Follow(BUILD, "a", new Cursor(chain, new byte[0]), 0);
+    SimReader reader = new SimReader(cluster, node);
+    cluster.runUntil(() -> reader.hasWholePack);
+    return List.copyOf(reader.arrivedAtMs.keySet());
   }
 }

@@ -1,0 +1,88 @@
+package fleetwarm.node.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.node.replica.FeedLag;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PublishPacerTest {
+  private static final int PARCEL_BYTES = 1 << 20;
+
+  private long nowMs;
+  private final FeedLag lag = new FeedLag(() -> nowMs);
+  private final PublishPacer pacer = new PublishPacer(lag, () -> nowMs);
+  private final List<String> admitted = new ArrayList<>();
+  private final List<String> refused = new ArrayList<>();
+
+  @Test
+  void submit_lonePublisherWhileNoFeedIsLate_neverWaits() {
+    for (int i = 1; i <= 100; i++) {
+      submit("parcel", PARCEL_BYTES);
+      assertThat(admitted).hasSize(i);
+      pacer.answered();
+    }
+  }
+
+  @Test
+  void submit_smallPublishBehindLargeOnes_passesThem() {
+    submitParcels(20);
+    admitted.clear();
+    submit("small", 100);
+    beat();
+
+    assertThat(admitted).first().isEqualTo("small");
+  }
+
+  @Test
+  void submit_moreThanFitsInASecond_answersEveryOne() {
+    submitParcels(60);
+    assertThat(refused).as("those that would take the polls' memory").isNotEmpty();
+    for (int i = 0; i < 10; i++) {
+      beat();
+    }
+
+    assertThat(admitted.size() + refused.size()).isEqualTo(60);
+    assertThat(admitted).hasSizeBetween(10, 14);
+  }
+
+  @Test
+  void beat_feedsAreLateAndThenPrompt_fallsToTheFloorAndComesBack() {
+    for (int i = 0; i < 100; i++) {
+      lag.noteWait(nowMs - 1_000);
+      beat();
+    }
+    assertThat(pacer.bytesPerSecond()).isEqualTo(PublishPacer.LEAST_BYTES_PER_S);
+
+    for (int i = 0; i < 60; i++) {
+      beat();
+    }
+    assertThat(pacer.bytesPerSecond()).isEqualTo(PublishPacer.USUAL_BYTES_PER_S);
+  }
+
+  @Test
+  void beat_demandStaysHighAndNoFeedIsLate_raisesTheRate() {
+    for (int i = 0; i < 80; i++) {
+      submitParcels(10);
+      beat();
+    }
+
+    assertThat(pacer.bytesPerSecond()).isGreaterThan(8 * PublishPacer.USUAL_BYTES_PER_S);
+  }
+
+  private void submitParcels(int count) {
+    for (int i = 0; i < count; i++) {
+      submit("parcel", PARCEL_BYTES);
+    }
+  }
+
+  private void submit(String name, long bytes) {
+    pacer.submit(bytes, () -> admitted.add(name), () -> refused.add(name));
+  }
+
+  private void beat() {
+    nowMs += Service.BEAT_MS;
+    pacer.beat();
+  }
+}
