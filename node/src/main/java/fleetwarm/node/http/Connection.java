@@ -30,11 +30,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -325,7 +325,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private void sendFiles(Stretch stretch) {
     List<StretchRegion> regions = new ArrayList<>();
     for (Stretch.Piece piece : stretch.pieces()) {
-      Runnable release = regions.size() == stretch.pieces().size() - 1 ? stretch.release() : () -> {};
+      Runnable release =
+          regions.size() == stretch.pieces().size() - 1 ? stretch.release() : () -> {};
       regions.add(new StretchRegion(piece, release, routes.diskWaits(), onBug::accept));
     }
     deadline.followAnswer(() -> regions.stream().mapToLong(StretchRegion::transferred).sum());

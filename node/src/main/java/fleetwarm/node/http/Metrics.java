@@ -196,7 +196,10 @@ final class Metrics {
   private void setRoom(Gauges now) {
     gauge("pack_memory_bytes", "Estimated heap held for packs and feeds.")
         .set((double) now.packHeapBytes());
-    gauge("publish_pace_bytes", "Bytes of publishes let in each second; it falls while feeds are late.").set((double) now.publishBytesPerSecond());
+    gauge(
+            "publish_pace_bytes",
+            "Bytes of publishes let in each second; it falls while feeds are late.")
+        .set((double) now.publishBytesPerSecond());
     gauge("pack_file_bytes", "Packs and feeds on disk.").set((double) now.packFileBytes());
     gauge("free_bytes", "Room on the data folder's file system.").set((double) now.freeBytes());
     gauge("disk_quota_bytes", "The limit on stored_bytes.").set((double) now.diskQuotaBytes());

@@ -70,7 +70,9 @@ public final class PeerNetwork implements Network {
   @Override
   public Runnable send(Seat member, PeerMessage request, Listener listener) {
     Links both = links.computeIfAbsent(member, this::linksTo);
-    boolean isGossip = request.body() instanceof PeerMessage.TellUses || request.body() instanceof PeerMessage.TellLate;
+    boolean isGossip =
+        request.body() instanceof PeerMessage.TellUses
+            || request.body() instanceof PeerMessage.TellLate;
     PeerLink link = isGossip ? both.gossip() : both.pulls();
     Sending sending = new Sending(member.index(), request, listener);
     loop.execute(() -> link.post(sending));

@@ -18,7 +18,8 @@ final class StretchRegion extends DefaultFileRegion {
   private final Waits waits;
   private final Consumer<DiskException> onUnreadable;
 
-  StretchRegion(Stretch.Piece piece, Runnable release, Waits waits, Consumer<DiskException> onUnreadable) {
+  StretchRegion(
+      Stretch.Piece piece, Runnable release, Waits waits, Consumer<DiskException> onUnreadable) {
     super(piece.file(), piece.offset(), piece.length());
     this.piece = piece;
     this.release = release;

@@ -96,7 +96,8 @@ final class Gossip {
         giveUp.run();
         dueMs = host.nowMs() + GIVE_UP_MS;
         onTold = then;
-        giveUp = host.network().send(peer.seat, new PeerMessage(self.greeting(List.of()), news), this);
+        giveUp =
+            host.network().send(peer.seat, new PeerMessage(self.greeting(List.of()), news), this);
       }
 
       @Override

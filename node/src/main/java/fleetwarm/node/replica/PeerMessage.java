@@ -83,7 +83,9 @@ public record PeerMessage(Greeting greeting, Body body) {
     }
   }
 
-  /** Tells that the sender's feeds are late, so that publishes slow; answered by {@link Nothing}. */
+  /**
+   * Tells that the sender's feeds are late, so that publishes slow; answered by {@link Nothing}.
+   */
   public record TellLate() implements Body {
     @Override
     public void write(ByteWriter out) {

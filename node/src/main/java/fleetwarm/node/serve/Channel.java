@@ -83,7 +83,13 @@ final class Channel {
   private boolean working;
 
   /** {@code reroute} takes the polls that are left when the channel closes. */
-  Channel(Workshop shop, BuildId build, String cohort, TallyCache tallies, FeedLag lag, Consumer<Poll> reroute) {
+  Channel(
+      Workshop shop,
+      BuildId build,
+      String cohort,
+      TallyCache tallies,
+      FeedLag lag,
+      Consumer<Poll> reroute) {
     this.shop = shop;
     this.build = build;
     this.lag = lag;

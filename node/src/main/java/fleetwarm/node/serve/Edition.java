@@ -1,23 +1,23 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
-import fleetwarm.codec.MalformedException;
-import fleetwarm.node.store.Holding;
-import fleetwarm.protocol.Hash;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -172,7 +172,8 @@ final class Edition {
   }
 
   /** Stores a pack that has just been written whole, if it has a draft. */
-  synchronized void store(Holding madeOf, String cohort, long digest, long costMs, boolean wasHurried) {
+  synchronized void store(
+      Holding madeOf, String cohort, long digest, long costMs, boolean wasHurried) {
     SegmentFile file = growing;
     Path path = draft;
     draft = null;
@@ -183,7 +184,15 @@ final class Edition {
     Hash keyId = SealedSegment.keyId(shop.sealer(), build.fingerprint());
     PackLabel label =
         new PackLabel(
-            madeOf, cohort, keyId, state.covered(), state.position(), whole.after(), digest, costMs, wasHurried);
+            madeOf,
+            cohort,
+            keyId,
+            state.covered(),
+            state.position(),
+            whole.after(),
+            digest,
+            costMs,
+            wasHurried);
     try {
       stored = file.store(path, label);
     } catch (IOException e) {

@@ -130,7 +130,8 @@ final class PackFolder {
     BuildId build = label.build().id();
     String tag = tagOf(label.cohort());
     long number = nextNumber();
-    Path path = folder.resolve(build.fingerprint() + "." + build.epoch() + "." + tag + "." + number);
+    Path path =
+        folder.resolve(build.fingerprint() + "." + build.epoch() + "." + tag + "." + number);
     waits.begin();
     try {
       long size = Files.size(draft);

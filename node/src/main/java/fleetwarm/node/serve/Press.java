@@ -3,8 +3,8 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
-import java.util.OptionalLong;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +124,8 @@ final class Press {
         !shop.room().isLarge(build) || shop.nowMs() - lastAtMs >= PAUSE_WHILE_SEEDED_MS;
     boolean isWanted = isQuiet || (bootedAtMs > lastAtMs && hasWaited);
     boolean isDue = editions.current() == null ? isQuiet : isWanted && isStale();
-    if (!unloaded.isEmpty() || (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs()))) {
+    if (!unloaded.isEmpty()
+        || (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs()))) {
       start(build, view);
     }
   }

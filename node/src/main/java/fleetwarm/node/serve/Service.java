@@ -122,7 +122,9 @@ public final class Service {
     }
   }
 
-  /** Deletes and makes stored packs. Call every second, from a thread that may wait for the disk. */
+  /**
+   * Deletes and makes stored packs. Call every second, from a thread that may wait for the disk.
+   */
   public void tendPacks() {
     stocker.tend(standing.get().isReady() ? channels.latestView() : null);
   }
@@ -349,7 +351,8 @@ public final class Service {
   }
 
   /** {@code onAdded} gets the bytes by which the store has grown. */
-  private void store(Request.Publish publish, Scope scope, LongConsumer onAdded, Consumer<Answer> then) {
+  private void store(
+      Request.Publish publish, Scope scope, LongConsumer onAdded, Consumer<Answer> then) {
     shop.replica()
         .withReplicaAndStore(
             publish.entries().size() > FEW_ENTRIES,
@@ -358,9 +361,7 @@ public final class Service {
               try {
                 claimSizes.check(publish, store);
                 stamped =
-                    Revocation.isAllOf(publish)
-                        ? publish
-                        : stamps.stamp(publish, scope, store);
+                    Revocation.isAllOf(publish) ? publish : stamps.stamp(publish, scope, store);
                 NoteCheck.check(publish, store);
               } catch (MalformedException e) {
                 then.accept(invalid(e));
@@ -410,7 +411,11 @@ public final class Service {
     if (build.entries() > 0 && !report.outcomes().isEmpty()) {
       Channel channel = channels.of(report.fingerprint(), report.cohort());
       channel.reports.add(report.outcomes(), build.entries());
-      shop.room().spool.packs.of(channel.build, channel.cohort).forEach(pack -> pack.hasNewReports = true);
+      shop.room()
+          .spool
+          .packs
+          .of(channel.build, channel.cohort)
+          .forEach(pack -> pack.hasNewReports = true);
     }
     long epoch = build.id().epoch();
     shop.replica()

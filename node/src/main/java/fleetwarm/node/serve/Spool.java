@@ -10,9 +10,9 @@ import fleetwarm.node.replica.Quotas;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.OpenOption;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
@@ -79,7 +79,8 @@ public final class Spool implements AutoCloseable {
     this.freeBytes = freeBytes;
     this.clockMs = clockMs;
     path = folder.resolve("pack");
-    packs = new PackFolder(folder.resolve("packs"), quotas.diskBytes() / 2, freeBytes, clockMs, waits);
+    packs =
+        new PackFolder(folder.resolve("packs"), quotas.diskBytes() / 2, freeBytes, clockMs, waits);
     long largestBuild = Math.min(Math.min(quotas.buildBytes(), quotas.diskBytes()), 1L << 50);
     limitBytes = Math.max(LEAST_LIMIT_BYTES, BUILDS_OF_ROOM * largestBuild);
     pausedUntilMs = clockMs.getAsLong();
@@ -237,7 +238,8 @@ public final class Spool implements AutoCloseable {
     waits.begin();
     try {
       for (int at = 0; at < length; ) {
-        int read = file.read(ByteBuffer.wrap(bytes, at, Math.min(COPY_BYTES, length - at)), offset + at);
+        int read =
+            file.read(ByteBuffer.wrap(bytes, at, Math.min(COPY_BYTES, length - at)), offset + at);
         if (read < 0) {
           throw new EOFException("a pack's file has been cut");
         }

@@ -50,7 +50,9 @@ class PacingTest {
     cluster.runUntil(() -> follower.arrivedAtMs.size() == savedAtMs.size());
 
     assertThat(savedAtMs)
-        .allSatisfy((routine, atMs) -> assertThat(follower.arrivedAtMs.get(routine) - atMs).isLessThan(2_000));
+        .allSatisfy(
+            (routine, atMs) ->
+                assertThat(follower.arrivedAtMs.get(routine) - atMs).isLessThan(2_000));
   }
 
   @Test

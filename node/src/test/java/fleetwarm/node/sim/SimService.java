@@ -42,13 +42,7 @@ final class SimService implements AutoCloseable {
     Path folder = folderOf(setup.folder(), node);
     folder.toFile().mkdirs();
     spool =
-        new Spool(
-            folder,
-            Quotas.STANDARD,
-            4_096,
-            node.disk::freeBytes,
-            world::nowMs,
-            new Waits());
+        new Spool(folder, Quotas.STANDARD, 4_096, node.disk::freeBytes, world::nowMs, new Waits());
     Workshop shop =
         new Workshop(
             node.store.shelf(),

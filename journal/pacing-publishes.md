@@ -1,0 +1,3 @@
+# Pacing publishes
+
+Nodes slow the publishers while feeds are late.

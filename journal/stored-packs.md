@@ -1,0 +1,3 @@
+# Stored packs
+
+A node stores the packs of large builds.
