@@ -28,7 +28,7 @@ public final class ClassLookout extends Lookout {
     Looking each = new Looking();
     Procedure p = each.vm.code;
     Word name = p.load(each.row, 0);
-    each.heed(VmEvents.slotOfAddress(p, name));
+    each.heed(VmEvents.slotOfLink(p, name));
     Word klass = p.call(VmLoader.FIND, each.vm.thread, name, each.vm.one, Word.ZERO);
     p.jumpIfZero(klass, each.notDue);
     p.jumpIf(p.load(klass, VmClass.STATE, 1), Test.NOT_BELOW, Word.of(VmClass.LINKED), each.due);

@@ -26,6 +26,11 @@ abstract class Lookout {
   /** So often it tests all rows, for the events that no hook has heard. */
   private static final long SWEEP_NS = 2_000_000_000;
 
+  /** Or less often if there are thousands, up to this. */
+  private static final long LONGEST_SWEEP_NS = 10_000_000_000L;
+
+  private static final long SWEEP_NS_PER_ROW = 1_000_000;
+
   /** The time of the last look, in a form that the procedure can take. */
   private final long[] since = new long[1];
 
@@ -69,13 +74,22 @@ abstract class Lookout {
     Raw.UNSAFE.putLong(null, row + SLOT, VmEvents.ALWAYS);
   }
 
+  /** If not, a look passes over all rows at once. */
+  boolean mayHaveEventsSince(long time) {
+    return true;
+  }
+
   /** Runs a procedure from {@link Looking}, and returns how many rows are due. They are removed. */
   final int look(long procedure, @Nullable Object argument) {
     long end = rows + (long) ROW * size;
     long nowNs = System.nanoTime();
-    if (!VmEvents.areHeard() || nowNs - sweptNs >= SWEEP_NS) {
+    long sweepNs = Math.max(SWEEP_NS, Math.min(SWEEP_NS_PER_ROW * size, LONGEST_SWEEP_NS));
+    if (!VmEvents.areHeard() || nowNs - sweptNs >= sweepNs) {
       since[0] = 0;
       sweptNs = nowNs;
+    } else if (!mayHaveEventsSince(since[0])) {
+      due = 0;
+      return 0;
     }
     long time = VmEvents.tick();
     due = size == 0 ? 0 : (int) ((end - Native.run(procedure, argument, since, rows, end)) / ROW);

@@ -13,11 +13,15 @@ import fleetwarm.hotspot.vm.VmMethod;
 public final class MethodLookout extends Lookout {
   private static final long LOOK = lookProcedure();
 
+  private boolean awaitsCalls;
+
   /** The method is given by its {@link VmMethod#id}. */
   public void awaitCalls(long method, int number, int calls) {
+    awaitsCalls = true;
     add(method, number, -calls);
   }
 
+  /** For code of C2's that has gone in since the last look. */
   public void awaitLoss(long method, int number, int compileId) {
     add(method, number, compileId);
   }
@@ -25,6 +29,11 @@ public final class MethodLookout extends Lookout {
   /** Returns how many are due. */
   public int look() {
     return look(LOOK, null);
+  }
+
+  @Override
+  boolean mayHaveEventsSince(long time) {
+    return awaitsCalls || VmEvents.hasLossSince(time);
   }
 
   /** Of a row that is due. */
@@ -45,7 +54,7 @@ public final class MethodLookout extends Lookout {
     Word code = p.load(method, VmMethod.CODE);
     Word detail = p.load(each.row, DETAIL, 4);
     p.jumpUnlessZero(p.shift(detail, -31), forCalls);
-    each.heed(VmEvents.slotOfNumber(p, detail));
+    each.heed(VmEvents.slotOfLoss(p, detail));
     p.jumpIfZero(code, each.due);
     p.jumpIf(p.load(code, Header.COMPILE_ID, 4), Test.UNEQUAL, detail, each.due);
     p.jump(each.notDue);
@@ -53,7 +62,7 @@ public final class MethodLookout extends Lookout {
     p.mark(forCalls);
     p.jumpUnlessZero(code, each.due);
     Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
-    each.heed(VmEvents.slotOfAddress(p, method));
+    each.heed(VmEvents.slotOfFirstCall(p, method));
     p.jumpIfZero(counters, each.notDue);
     each.heed(Word.of(VmEvents.ALWAYS)); // Later calls are no events.
     p.jumpUnlessZero(p.load(method, VmTables.offset("Method::_method_data")), each.due);

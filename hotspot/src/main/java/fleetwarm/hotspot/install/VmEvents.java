@@ -15,7 +15,7 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmThread;
 
 /**
- * Hooks that note when a class is linked, a method is first called, or code is dropped, so that a
+ * Hooks that note when a class is linked, a method is first called, or C2's code is dropped, so that a
  * {@link Lookout} need not read all that it waits for. See journal/a-cheap-agent.md.
  *
  * <p>A hook writes the time into the slot that its subject hashes to. It takes no lock and keeps no
@@ -28,8 +28,16 @@ public final class VmEvents {
 
   private static final int SLOTS = 1 << 12;
 
+  /** The slot of the latest loss of any code of C2's. */
+  private static final int ANY_LOSS = Long.BYTES;
+
+  // Where the slots for each kind of event start, so that no kind sets off another's tests.
+  private static final int LINKS = 2 * Long.BYTES;
+  private static final int FIRST_CALLS = LINKS + SLOTS * Long.BYTES;
+  private static final int LOSSES = FIRST_CALLS + SLOTS * Long.BYTES;
+
   /** It advances with each look. */
-  private static final long CLOCK = Raw.allocate((2L + SLOTS) * Long.BYTES);
+  private static final long CLOCK = Raw.allocate(LOSSES + (1L + SLOTS) * Long.BYTES);
 
   private static final long TIMES = CLOCK + Long.BYTES;
 
@@ -108,14 +116,30 @@ public final class VmEvents {
     return Raw.UNSAFE.getAndAddLong(null, CLOCK, 1) + 1;
   }
 
-  /** Of a class's name, or of a method. */
-  static Word slotOfAddress(Procedure p, Word address) {
-    return slotOfNumber(p, p.add(p.shift(address, -3), p.shift(address, -15)));
+  static boolean hasLossSince(long time) {
+    return Raw.UNSAFE.getLongVolatile(null, TIMES + ANY_LOSS) >= time;
   }
 
-  /** Of HotSpot's number for some code. */
-  static Word slotOfNumber(Procedure p, Word number) {
-    return p.shift(p.add(p.and(number, SLOTS - 1), 1), 3);
+  /** Takes a class's name. */
+  static Word slotOfLink(Procedure p, Word name) {
+    return slotOf(p, LINKS, hashOf(p, name));
+  }
+
+  static Word slotOfFirstCall(Procedure p, Word method) {
+    return slotOf(p, FIRST_CALLS, hashOf(p, method));
+  }
+
+  /** Takes HotSpot's number for some code. */
+  static Word slotOfLoss(Procedure p, Word compileId) {
+    return slotOf(p, LOSSES, compileId);
+  }
+
+  private static Word hashOf(Procedure p, Word address) {
+    return p.add(p.shift(address, -3), p.shift(address, -15));
+  }
+
+  private static Word slotOf(Procedure p, int kind, Word number) {
+    return p.add(p.shift(p.and(number, SLOTS - 1), 3), kind);
   }
 
   static Word timeIn(Procedure p, Word slot) {
@@ -126,7 +150,7 @@ public final class VmEvents {
     long original = Detours.callee(Hook.LINKING);
     Procedure p = new Procedure();
     Word result = p.call(original, p.argument(0), p.argument(1));
-    note(p, slotOfAddress(p, p.load(p.argument(0), VmTables.offset("Klass::_name"))));
+    note(p, slotOfLink(p, p.load(p.argument(0), VmTables.offset("Klass::_name"))));
     p.give(result);
     detours.redirect(Hook.LINKING, p.finish());
   }
@@ -136,7 +160,7 @@ public final class VmEvents {
     long original = Detours.callee(Hook.FIRST_CALL);
     Procedure p = new Procedure();
     Word counters = p.call(original, p.argument(0), p.argument(1));
-    note(p, slotOfAddress(p, p.argument(1)));
+    note(p, slotOfFirstCall(p, p.argument(1)));
     p.give(counters);
     detours.redirect(Hook.FIRST_CALL, p.finish());
   }
@@ -145,7 +169,12 @@ public final class VmEvents {
     long original = Detours.callee(Hook.UNLINKING);
     Procedure p = new Procedure();
     p.call(original, p.argument(0), p.argument(1));
-    note(p, slotOfNumber(p, p.load(p.argument(1), Header.COMPILE_ID, 4)));
+    Label done = p.label();
+    Word code = p.argument(1);
+    p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), done);
+    note(p, slotOfLoss(p, p.load(code, Header.COMPILE_ID, 4)));
+    note(p, Word.of(ANY_LOSS));
+    p.mark(done);
     p.give(Word.ZERO);
     detours.redirect(Hook.UNLINKING, p.finish());
   }
