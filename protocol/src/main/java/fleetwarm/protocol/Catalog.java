@@ -22,13 +22,16 @@ public final class Catalog {
   /** What a claim or a part takes beside its content, in tables that are half empty. */
   static final int ITEM_BYTES = 56;
 
+  // A claim's row has its block, offset and length, and a part's its block and size.
+  private static final int CLAIM_WORDS = 3;
+  private static final int PART_WORDS = 2;
+
   private final Memory memory;
   private final Blocks blocks;
 
   // Tables are filled before the counts admit to it.
-  private final Ints claimBlocks;
-  private final Ints claimSpans;
-  private final Ints partBlocks;
+  private final Ints claimRows;
+  private final Ints partRows;
   private volatile int claimCount;
   private volatile int partCount;
   private volatile long heldBytes;
@@ -45,9 +48,8 @@ public final class Catalog {
   public Catalog(Memory memory) {
     this.memory = memory;
     blocks = memory.newBlocks();
-    claimBlocks = memory.newInts();
-    claimSpans = memory.newInts();
-    partBlocks = memory.newInts();
+    claimRows = memory.newInts();
+    partRows = memory.newInts();
   }
 
   public int claimCount() {
@@ -65,18 +67,18 @@ public final class Catalog {
 
   /** The indexes of a part's claims. The caller must not change the array. */
   public int[] part(int index) {
-    return blocks.readInts(partBlocks.get(Objects.checkIndex(index, partCount)));
+    return blocks.readInts(partRows.get(PART_WORDS * Objects.checkIndex(index, partCount)));
   }
 
   /** The number of a part's claims. */
   public int partSize(int index) {
-    return blocks.size(partBlocks.get(Objects.checkIndex(index, partCount))) / Integer.BYTES;
+    return partRows.get(PART_WORDS * Objects.checkIndex(index, partCount) + 1);
   }
 
   /** A new reader over exactly one claim's bytes. */
   public ByteReader claim(int index) {
-    int block = claimBlocks.get(Objects.checkIndex(index, claimCount));
-    return blocks.read(block, claimSpans.get(2 * index), claimSpans.get(2 * index + 1));
+    int row = CLAIM_WORDS * Objects.checkIndex(index, claimCount);
+    return blocks.read(claimRows.get(row), claimRows.get(row + 1), claimRows.get(row + 2));
   }
 
   /**
@@ -95,17 +97,20 @@ public final class Catalog {
     if (bytes > budgetBytes) {
       return false;
     }
-    if (claims > 0) {
-      int[] sameBlock = new int[claims];
-      Arrays.fill(sameBlock, blocks.put(section));
-      claimBlocks.setAll(claimCount, sameBlock);
-      claimSpans.setAll(2 * claimCount, spans);
+    int block = claims == 0 ? Blocks.NONE : blocks.put(section);
+    int[] rows = new int[CLAIM_WORDS * claims];
+    for (int i = 0; i < claims; i++) {
+      rows[CLAIM_WORDS * i] = block;
+      rows[CLAIM_WORDS * i + 1] = spans[2 * i];
+      rows[CLAIM_WORDS * i + 2] = spans[2 * i + 1];
     }
-    int[] ownBlocks = new int[parts.length];
+    claimRows.setAll(CLAIM_WORDS * claimCount, rows);
+    rows = new int[PART_WORDS * parts.length];
     for (int i = 0; i < parts.length; i++) {
-      ownBlocks[i] = blocks.put(parts[i]);
+      rows[PART_WORDS * i] = blocks.put(parts[i]);
+      rows[PART_WORDS * i + 1] = parts[i].length;
     }
-    partBlocks.setAll(partCount, ownBlocks);
+    partRows.setAll(PART_WORDS * partCount, rows);
     int claimEnd = claimCount + claims;
     int partEnd = partCount + parts.length;
     claimCount = claimEnd;

@@ -21,16 +21,29 @@ public final class Hash implements Comparable<Hash> {
   private final long word3;
 
   private Hash(byte[] digest) {
-    ByteBuffer words = ByteBuffer.wrap(digest);
-    word0 = words.getLong();
-    word1 = words.getLong();
-    word2 = words.getLong();
-    word3 = words.getLong();
+    word0 = wordAt(digest, 0);
+    word1 = wordAt(digest, Long.BYTES);
+    word2 = wordAt(digest, 2 * Long.BYTES);
+    word3 = wordAt(digest, 3 * Long.BYTES);
+  }
+
+  /** Big-endian. A {@link ByteBuffer} would be slow in a start, which makes 60,000 hashes. */
+  private static long wordAt(byte[] digest, int start) {
+    long word = 0;
+    for (int at = start; at < start + Long.BYTES; at++) {
+      word = word << Byte.SIZE | (digest[at] & 0xFF);
+    }
+    return word;
   }
 
   /** Hashes {@code content}. */
   public static Hash of(byte[] content) {
-    return new Hash(Crypto.current().sha256(NO_PREFIX, content, 0, content.length));
+    return of(content, content.length);
+  }
+
+  /** Hashes the first so many bytes. */
+  public static Hash of(byte[] content, int length) {
+    return new Hash(Crypto.current().sha256(NO_PREFIX, content, 0, length));
   }
 
   /** Hashes a short head, and then what remains of a buffer on the heap. */
@@ -66,12 +79,12 @@ public final class Hash implements Comparable<Hash> {
   }
 
   public byte[] bytes() {
-    return ByteBuffer.allocate(BYTES)
-        .putLong(word0)
-        .putLong(word1)
-        .putLong(word2)
-        .putLong(word3)
-        .array();
+    long[] words = {word0, word1, word2, word3};
+    byte[] bytes = new byte[BYTES];
+    for (int at = 0; at < BYTES; at++) {
+      bytes[at] = (byte) (words[at / Long.BYTES] >>> (Byte.SIZE * (~at & (Long.BYTES - 1))));
+    }
+    return bytes;
   }
 
   /** The first eight bytes, for where a short name will do. */

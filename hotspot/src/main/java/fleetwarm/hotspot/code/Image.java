@@ -79,7 +79,7 @@ public record Image(int[] sizes, byte[] forms, long[] symbols, byte[] patches, b
     byte[] forms = in.bytes();
     byte[] ids = in.raw(Long.BYTES * forms.length);
     long[] symbols = new long[forms.length];
-    Raw.UNSAFE.copyMemory(ids, Raw.BYTES, symbols, Raw.LONGS, ids.length);
+    Raw.copy(ids, Raw.BYTES, symbols, Raw.LONGS, ids.length);
     byte[] patches = in.bytes();
     if (total != in.remaining() || forms.length == 0 || patches.length % Patch.BYTES != 0) {
       throw new MalformedException("the parts of the code do not add up");

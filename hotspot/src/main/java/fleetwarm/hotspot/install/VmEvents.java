@@ -15,8 +15,8 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmThread;
 
 /**
- * Hooks that note when a class is linked, a method is first called, or C2's code is dropped, so that a
- * {@link Lookout} need not read all that it waits for. See journal/a-cheap-agent.md.
+ * Hooks that note when a class is linked, a method is first called, or C2's code is dropped, so
+ * that a {@link Lookout} need not read all that it waits for. See journal/a-cheap-agent.md.
  *
  * <p>A hook writes the time into the slot that its subject hashes to. It takes no lock and keeps no
  * pointer. A slot only tells where to look: subjects share slots, and a rare event has no hook. A

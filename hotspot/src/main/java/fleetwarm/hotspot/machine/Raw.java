@@ -3,6 +3,7 @@ package fleetwarm.hotspot.machine;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import jdk.internal.misc.Unsafe;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes memory by address. No address is checked. */
 public final class Raw {
@@ -12,6 +13,9 @@ public final class Raw {
   public static final long BYTES = Unsafe.ARRAY_BYTE_BASE_OFFSET;
 
   public static final long LONGS = Unsafe.ARRAY_LONG_BASE_OFFSET;
+
+  /** Up to this size, a loop in C1's code is quicker than the JDK's checks and a native call. */
+  private static final int SHORT_BYTES = 384;
 
   private Raw() {}
 
@@ -31,25 +35,46 @@ public final class Raw {
     return UNSAFE.getLong(null, address);
   }
 
+  /** Has the processor fetch an address into its cache. C1 keeps a load whose value is unused. */
+  public static void touch(long address) {
+    var unused = UNSAFE.getByte(null, address);
+  }
+
   public static byte[] bytes(long address, int length) {
     byte[] bytes = new byte[length];
-    UNSAFE.copyMemory(null, address, bytes, BYTES, length);
+    copy(null, address, bytes, BYTES, length);
     return bytes;
   }
 
   public static void put(long address, byte[] bytes) {
-    UNSAFE.copyMemory(bytes, BYTES, null, address, bytes.length);
+    copy(bytes, BYTES, null, address, bytes.length);
   }
 
   /** Copies from a range of an array, which is checked. */
   public static void write(long address, byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    UNSAFE.copyMemory(bytes, BYTES + offset, null, address, length);
+    copy(bytes, BYTES + offset, null, address, length);
   }
 
   public static void read(long address, byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    UNSAFE.copyMemory(null, address, bytes, BYTES + offset, length);
+    copy(null, address, bytes, BYTES + offset, length);
+  }
+
+  /** Copies between arrays of primitives or, for null, memory. The ranges must not overlap. */
+  public static void copy(
+      @Nullable Object source, long from, @Nullable Object target, long to, long bytes) {
+    if (bytes > SHORT_BYTES) {
+      UNSAFE.copyMemory(source, from, target, to, bytes);
+      return;
+    }
+    long at = 0;
+    for (; at + Long.BYTES <= bytes; at += Long.BYTES) {
+      UNSAFE.putLong(target, to + at, UNSAFE.getLong(source, from + at));
+    }
+    for (; at < bytes; at++) {
+      UNSAFE.putByte(target, to + at, UNSAFE.getByte(source, from + at));
+    }
   }
 
   /** Zeroed memory, which the caller frees with {@link Unsafe#freeMemory}. */

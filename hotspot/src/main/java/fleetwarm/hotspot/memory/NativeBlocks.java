@@ -2,6 +2,7 @@ package fleetwarm.hotspot.memory;
 
 import fleetwarm.codec.Blocks;
 import fleetwarm.codec.ByteReader;
+import fleetwarm.hotspot.machine.Raw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +64,7 @@ final class NativeBlocks implements Blocks {
     long address = addressOf(block);
     byte[] bytes = new byte[length];
     long from = address + Objects.checkFromIndexSize(offset, length, sizeAt(address));
-    UNSAFE.copyMemory(null, from, bytes, Unsafe.ARRAY_BYTE_BASE_OFFSET, length);
+    Raw.copy(null, from, bytes, Unsafe.ARRAY_BYTE_BASE_OFFSET, length);
     return new ByteReader(bytes);
   }
 
@@ -72,7 +73,7 @@ final class NativeBlocks implements Blocks {
     long address = addressOf(block);
     int[] values = new int[sizeAt(address) / Integer.BYTES];
     long bytes = (long) Integer.BYTES * values.length;
-    UNSAFE.copyMemory(null, address, values, Unsafe.ARRAY_INT_BASE_OFFSET, bytes);
+    Raw.copy(null, address, values, Unsafe.ARRAY_INT_BASE_OFFSET, bytes);
     return values;
   }
 
@@ -123,7 +124,7 @@ final class NativeBlocks implements Blocks {
     chunk.usedBytes += room;
     chunk.liveBytes += room;
     UNSAFE.putInt(null, chunk.address + at, length);
-    UNSAFE.copyMemory(base, offset, null, chunk.address + at + Integer.BYTES, length);
+    Raw.copy(base, offset, null, chunk.address + at + Integer.BYTES, length);
     return chunk.number << OFFSET_BITS | at / ALIGNMENT;
   }
 

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.memory;
 
 import fleetwarm.codec.Ints;
+import fleetwarm.hotspot.machine.Raw;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
@@ -65,7 +66,7 @@ final class NativeInts implements Ints {
         int index = from + done;
         int count = Math.min(values.length - done, PAGE_INTS - (index & (PAGE_INTS - 1)));
         long offset = Unsafe.ARRAY_INT_BASE_OFFSET + INT_BYTES * done;
-        UNSAFE.copyMemory(values, offset, null, addressOf(index), INT_BYTES * count);
+        Raw.copy(values, offset, null, addressOf(index), INT_BYTES * count);
         done += count;
       }
     } finally {

@@ -26,23 +26,25 @@ public record Routine(
 
   /** Null if the text is not that of a routine. */
   public static @Nullable Routine parse(String text) {
-    int in = text.indexOf(" in ");
-    String[] words = text.substring(0, Math.max(in, 0)).split(" ", -1);
-    int dot = words[0].lastIndexOf('.');
-    if (dot < 0 || words[0].indexOf('(', dot) < 0) {
+    int space = text.indexOf(' ');
+    int in = text.indexOf(" in ", space);
+    int dot = in < 0 ? -1 : text.lastIndexOf('.', space);
+    int parameters = text.indexOf('(', dot);
+    if (dot < 0 || parameters < 0 || parameters > space) {
       return null;
     }
     String loader = text.substring(in + " in ".length());
     Routine method =
-        new Routine(loader, words[0].substring(0, dot), words[0].substring(dot + 1), "", "");
-    if (words.length == 1) {
+        new Routine(loader, text.substring(0, dot), text.substring(dot + 1, space), "", "");
+    if (space == in) {
       return method;
     }
-    return words.length == 3
-            && words[1].startsWith("@")
-            && isSite(words[1].substring(1))
-            && words[2].contains("(")
-        ? method.at(words[1].substring(1), words[2])
+    String[] words = text.substring(space + 1, in).split(" ", -1);
+    return words.length == 2
+            && words[0].startsWith("@")
+            && isSite(words[0].substring(1))
+            && words[1].contains("(")
+        ? method.at(words[0].substring(1), words[1])
         : null;
   }
 

@@ -87,13 +87,11 @@ final class Shapes {
 
   /** They are put in the order of their quick digests. A tie can only make equal shapes differ. */
   private static void writeMethods(VmClass type, Transcript out) {
+    long[] symbols = type.methodSymbols();
     long[] order = new long[type.methodCount()];
     for (int i = 0; i < order.length; i++) {
-      long method = type.methodAddress(i);
       long digest =
-          Digest.mix(
-              VmSymbol.digest(VmMethod.nameOf(method, type.pool)),
-              VmSymbol.digest(VmMethod.descriptorOf(method, type.pool)));
+          Digest.mix(VmSymbol.digest(symbols[2 * i]), VmSymbol.digest(symbols[2 * i + 1]));
       long key = digest << INDEX_BITS | i;
       // The JDK's sort would make classes for its lambdas on this thread.
       int at = -Arrays.binarySearch(order, 0, i, key) - 1;
@@ -102,9 +100,9 @@ final class Shapes {
     }
     out.number(order.length);
     for (long key : order) {
-      long method = type.methodAddress((int) key & ((1 << INDEX_BITS) - 1));
-      out.symbol(VmMethod.nameOf(method, type.pool));
-      out.symbol(VmMethod.descriptorOf(method, type.pool)).number(VmMethod.accessOf(method));
+      int i = (int) key & ((1 << INDEX_BITS) - 1);
+      out.symbol(symbols[2 * i]).symbol(symbols[2 * i + 1]);
+      out.number(VmMethod.accessOf(type.methodAddress(i)));
     }
   }
 }

@@ -2,14 +2,12 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Hash;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * What a claim's SHA-256 is taken of. It is written in whole words, which is quick in a cold JVM.
  */
 final class Transcript {
-  private static final byte[] NO_HEAD = {};
   private static final int FIRST_BYTES = 512;
   private static final int MOST_KEPT_BYTES = 32 << 10;
 
@@ -45,19 +43,26 @@ final class Transcript {
 
   /** Its length and text. A symbol fills whole words, and starts with four bytes that vary. */
   Transcript symbol(long symbol) {
-    long end = symbol + VmSymbol.BODY + Raw.u2(symbol + VmSymbol.LENGTH);
+    int length = (int) VmSymbol.BODY + Raw.u2(symbol + VmSymbol.LENGTH);
+    int words = (length + Long.BYTES - 1) / Long.BYTES;
+    while (size + Long.BYTES * words > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
     long mask = -1L << (Byte.SIZE * VmSymbol.LENGTH);
-    long at = symbol;
-    for (; at + Long.BYTES < end; at += Long.BYTES) {
-      number(Raw.UNSAFE.getLong(null, at) & mask);
+    long last = Raw.BYTES + size + Long.BYTES * (words - 1L);
+    long from = symbol;
+    for (long to = Raw.BYTES + size; to < last; to += Long.BYTES, from += Long.BYTES) {
+      Raw.UNSAFE.putLong(bytes, to, Raw.word(from) & mask);
       mask = -1;
     }
-    mask &= -1L >>> (Byte.SIZE * (at + Long.BYTES - end));
-    return number(Raw.UNSAFE.getLong(null, at) & mask);
+    mask &= -1L >>> (Byte.SIZE * (Long.BYTES * words - length));
+    Raw.UNSAFE.putLong(bytes, last, Raw.word(from) & mask);
+    size += Long.BYTES * words;
+    return this;
   }
 
   Hash hash() {
-    Hash hash = Hash.of(NO_HEAD, ByteBuffer.wrap(bytes, 0, size));
+    Hash hash = Hash.of(bytes, size);
     bytes = bytes.length <= MOST_KEPT_BYTES ? bytes : new byte[FIRST_BYTES];
     return hash;
   }

@@ -38,7 +38,7 @@ public final class VmSymbol {
     byte[] framed = new byte[FRAME + length];
     framed[0] = (byte) (length >> Byte.SIZE);
     framed[1] = (byte) length;
-    Raw.UNSAFE.copyMemory(null, symbol + BODY, framed, Raw.BYTES + FRAME, length);
+    Raw.copy(null, symbol + BODY, framed, Raw.BYTES + FRAME, length);
     try {
       return new DataInputStream(new ByteArrayInputStream(framed)).readUTF();
     } catch (IOException e) {

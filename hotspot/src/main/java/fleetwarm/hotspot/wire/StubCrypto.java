@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.protocol.Crypto;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Iterator;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ final class StubCrypto extends Crypto {
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19
   };
   private static final int SHA_BYTES = SHA_START.length * Integer.BYTES;
+
+  private static final byte[] SHA_PADDING = Arrays.copyOf(new byte[] {(byte) 0x80}, SHA_BLOCK);
 
   private final CryptoStubs stubs = new CryptoStubs();
   private final KeySchedule schedule = new KeySchedule();
@@ -98,8 +101,7 @@ final class StubCrypto extends Crypto {
   /** Appends a set bit, zeros and the message's length in bits, and returns the new size. */
   private static int pad(long data, int size, long messageBytes) {
     int padded = (size + Long.BYTES + SHA_BLOCK) & -SHA_BLOCK;
-    UNSAFE.setMemory(data + size, padded - size, (byte) 0);
-    UNSAFE.putByte(data + size, (byte) 0x80);
+    Raw.write(data + size, SHA_PADDING, 0, padded - size - Long.BYTES);
     UNSAFE.putLong(data + padded - Long.BYTES, Long.reverseBytes(messageBytes * Byte.SIZE));
     return padded;
   }
