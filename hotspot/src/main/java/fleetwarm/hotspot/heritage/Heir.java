@@ -8,8 +8,10 @@ import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmMethod;
-import fleetwarm.sharing.Division;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,19 @@ import org.jspecify.annotations.Nullable;
  * little of it fits, the wait ends as in a first release.
  */
 public final class Heir {
+  /** A hot method of the last release that C2 can compile now. The lowest rank is the hottest. */
+  public record Ripe(long method, int rank) {}
+
+  /**
+   * The last part in so many of the hot methods may be of classes that this release never loads.
+   */
+  private static final int STRAGGLERS = 10;
+
+  /** Seeders each go through so many in an order of their own, so as to compile different ones. */
+  private static final int BAND = 64;
+
+  private static final long QUIET_NS = 10_000_000_000L;
+  private static final long BUSY_CPU_NS = 2_000_000_000L;
   private static final long LEAST_PAUSE_NS = 100_000_000;
 
   /** A look takes one part in so many of a core: while C2 lacks work, and at other times. */
@@ -29,24 +44,25 @@ public final class Heir {
   private static final long LINGER_NS = 600_000_000_000L;
 
   private final Estate estate;
-  private final Division division;
+  private final int salt = new Random().nextInt(BAND);
+  private final List<Ripe> ripe = new ArrayList<>();
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
   private @Nullable ProfileMatcher matcher;
-  private @Nullable Agenda agenda;
   public final Respite respite = new Respite();
   private boolean hasHooks;
   private boolean hasWaited;
   private boolean wasOver;
   private long nextLookNs = System.nanoTime();
   private long endNs;
+  private long quietSinceNs = System.nanoTime();
+  private long cpuAtQuietNs;
   private long addedWork;
   private volatile int inherited;
   private volatile int changed;
-  private volatile int requests;
+  private volatile int ripened;
 
-  public Heir(Estate estate, Division division) {
+  public Heir(Estate estate) {
     this.estate = estate;
-    this.division = division;
   }
 
   /**
@@ -64,19 +80,23 @@ public final class Heir {
       if (profiles != null && waits) {
         accept(profiles);
       }
-      if (matcher != null && agenda != null) {
-        work(matcher, agenda, vm, capturer, wasOver || !waits);
+      if (matcher != null) {
+        work(matcher, vm, capturer, wasOver || !waits);
       }
     } catch (Redefined e) {
       throw e;
     } catch (RuntimeException unusable) {
       // They are damaged, or this JVM is built otherwise. The seeder does without.
       matcher = null;
-      agenda = null;
     }
-    if (!hasMoreForC2()) {
+    if (matcher == null || wasOver) {
       respite.grant(false);
     }
+  }
+
+  /** Takes one of the methods that have become ripe, or gives null. */
+  public @Nullable Ripe nextRipe() {
+    return ripe.isEmpty() ? null : ripe.removeLast();
   }
 
   /**
@@ -107,26 +127,32 @@ public final class Heir {
   }
 
   public boolean hasHeritage() {
-    return agenda != null;
+    return matcher != null;
   }
 
-  /** Whether C2 should stay held, so that the hottest methods come first. */
-  public boolean hasMoreForC2() {
-    return agenda != null && (agenda.hasMore() || !wasOver);
+  /**
+   * Whether the wait has nothing more to gain: C2 has been asked for all but a few hot methods; or
+   * for most, and the service has long been busy without the others. Call it often.
+   */
+  public boolean isThrough(boolean hasAskedForAll, long nowNs, long cpuNs) {
+    if (matcher == null || wasOver) {
+      return false;
+    }
+    boolean isQuiet = nowNs - quietSinceNs >= QUIET_NS;
+    boolean isStuck = isQuiet && cpuNs - cpuAtQuietNs >= BUSY_CPU_NS;
+    if (isQuiet || !hasAskedForAll) {
+      quietSinceNs = nowNs;
+      cpuAtQuietNs = cpuNs;
+    }
+    int hot = matcher.heritage.hot;
+    return hasAskedForAll
+        && hot > 0
+        && matcher.ripeMethods() >= hot - hot / (isStuck ? 2 : STRAGGLERS);
   }
 
-  /** Whether the wait has nothing more to gain. */
-  public boolean isThrough() {
-    return agenda != null && !wasOver && agenda.isThrough(System.nanoTime(), CpuTime.ofProcessNs());
-  }
-
-  public boolean hasAskedFor(VmMethod method) {
-    return agenda != null && agenda.hasAsked(method);
-  }
-
-  /** See {@link Agenda#isTooEarlyFor}. */
+  /** See {@link ProfileMatcher#isTooEarlyFor}. */
   public boolean isTooEarlyFor(VmMethod method) {
-    return agenda != null && agenda.isTooEarlyFor(method);
+    return matcher != null && matcher.isTooEarlyFor(method);
   }
 
   /** See {@link ProfileMatcher#addedWork}. */
@@ -138,7 +164,7 @@ public final class Heir {
   public void addStatistics(Map<String, Number> statistics) {
     statistics.put("profiles_inherited", inherited);
     statistics.put("profiles_outdated", changed);
-    statistics.put("compiled_ahead", requests);
+    statistics.put("compiled_ahead", ripened);
   }
 
   /** That of the counts which this seeder has. */
@@ -152,34 +178,35 @@ public final class Heir {
     hasHooks = true;
     boolean takesCounts = !profiles.isOfOtherTraffic() && !heritage.age.isOver(nowS());
     matcher = new ProfileMatcher(heritage, takesCounts);
-    agenda = new Agenda(matcher, division);
     if (takesCounts) {
       respite.grant(true);
       age = new Heritage.Age(heritage.age.countedAtS(), heritage.age.releases() + 1);
     }
   }
 
-  private void work(ProfileMatcher matcher, Agenda agenda, Vm vm, Capturer capturer, boolean isOver) {
+  private void work(ProfileMatcher matcher, Vm vm, Capturer capturer, boolean isOver) {
     long nowNs = System.nanoTime();
     // A look would keep the classes that it finds loaded through that collection.
     if (isOver != wasOver || (nowNs - nextLookNs >= 0 && !Marking.isUnderWay())) {
       long cpuNs = CpuTime.ofThreadNs();
       matcher.look(vm, capturer, isOver);
-      agenda.look(vm, isOver);
-      boolean isNeeded = !isOver && (matcher.inherited > inherited || agenda.requests() > requests);
+      for (int i = matcher.nextRipe(0, vm, isOver); i >= 0; i = matcher.nextRipe(i, vm, isOver)) {
+        if (matcher.idOf(i) != 0) {
+          ripe.add(new Ripe(matcher.idOf(i), i ^ salt));
+        }
+      }
+      boolean isNeeded = !isOver && (matcher.inherited > inherited || !ripe.isEmpty());
       long pauseNs = (isNeeded ? WHILE_NEEDED : OTHERWISE) * (CpuTime.ofThreadNs() - cpuNs);
       nextLookNs = nowNs + Math.max(LEAST_PAUSE_NS, pauseNs);
       endNs = wasOver ? endNs : nowNs + LINGER_NS;
       wasOver = isOver;
+      ripened += ripe.size();
       inherited = matcher.inherited;
       changed = matcher.changed;
-      requests = agenda.requests();
       addedWork = matcher.addedWork;
     }
-    agenda.feed(vm);
     if (wasOver && nowNs - endNs >= 0) {
       this.matcher = null;
-      this.agenda = null;
     }
   }
 

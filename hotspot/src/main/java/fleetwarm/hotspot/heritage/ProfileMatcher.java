@@ -35,6 +35,7 @@ final class ProfileMatcher {
   private final long[] ids;
   private final LongMap<Integer> numbers = new LongMap<>();
   private final BitSet ready = new BitSet();
+  private final BitSet ripe = new BitSet();
   private final BitSet anew = new BitSet();
   private final BitSet busyAnew = new BitSet();
   private final BitSet grafted = new BitSet();
@@ -44,6 +45,24 @@ final class ProfileMatcher {
     this.heritage = heritage;
     this.takesCounts = takesCounts;
     ids = new long[heritage.methods()];
+  }
+
+  /**
+   * Gives the number of the next hot method, from this one on, that has now become <em>ripe</em>:
+   * it is ready with all that it had inlined, or has waited long enough. Gives -1 if there is none.
+   */
+  int nextRipe(int from, Vm vm, boolean isOver) {
+    for (int i = ripe.nextClearBit(from); i < heritage.hot; i = ripe.nextClearBit(i + 1)) {
+      if (ready.get(i) && ripen(i, vm, isOver)) {
+        ripe.set(i);
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  int ripeMethods() {
+    return ripe.cardinality();
   }
 
   /** With {@code isOver}, an unchanged method is ready if it has run at all. */
@@ -57,43 +76,65 @@ final class ProfileMatcher {
     }
   }
 
-  /** Readies those of these methods that are unchanged, whatever they lack. */
-  void hurry(int[] methods, Vm vm) {
-    Namesakes classes = new Namesakes(heritage, vm);
-    for (int method : methods) {
-      if (!ready.get(method)) {
-        examine(method, classes, vm, /* isOver= */ true);
-      }
+  /** Whether code for it would be made from the thin profile of a new or changed method. */
+  boolean isTooEarlyFor(VmMethod method) {
+    Integer number = numbers.get(method.address);
+    if (number == null) {
+      // New code is reached through changed methods that had many calls.
+      busyAnew.andNot(ready);
+      return !Marks.has(method, Marks.COLD) && !busyAnew.isEmpty();
     }
+    return number < heritage.hot ? !ripe.get(number) : isLearning(number);
   }
 
-  boolean isReady(int method) {
-    return ready.get(method);
+  /** The id of a method that has run, and 0 for one that has not or that this release lacks. */
+  long idOf(int number) {
+    return ids[number];
+  }
+
+  private boolean ripen(int number, Vm vm, boolean isOver) {
+    int[] inlined = heritage.inlined(number);
+    if (!areReady(inlined, isOver)) {
+      if (!isOverdue(number, vm)) {
+        return false;
+      }
+      Namesakes classes = new Namesakes(heritage, vm);
+      for (int callee : inlined) {
+        if (!ready.get(callee)) {
+          examine(callee, classes, vm, /* isOver= */ true);
+        }
+      }
+    }
+    VmMethod method = method(number, vm);
+    for (int i = 0; method != null && i < inlined.length; i++) {
+      VmMethod callee = method(inlined[i], vm);
+      if (callee != null) {
+        Precedents.add(method, callee);
+      }
+    }
+    return true;
+  }
+
+  private boolean areReady(int[] methods, boolean isOver) {
+    for (int method : methods) {
+      if (isOver ? isLearning(method) : !ready.get(method)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether it has changed, and is being profiled. */
-  boolean isLearning(int method) {
+  private boolean isLearning(int method) {
     return anew.get(method) && !ready.get(method);
   }
 
-  /** Whether that holds for a method that had many calls. New code is reached through those. */
-  boolean isLearningBusyCode() {
-    busyAnew.andNot(ready);
-    return !busyAnew.isEmpty();
-  }
-
-  /** Null unless it has come to the method, and that is hot or has changed. */
-  @Nullable Integer numberOf(VmMethod method) {
-    return numbers.get(method.address);
-  }
-
-  /** Null until it has run, and for good if this release lacks it. */
-  @Nullable VmMethod method(int number, Vm vm) {
+  private @Nullable VmMethod method(int number, Vm vm) {
     return ids[number] == 0 ? null : vm.methodWith(ids[number]);
   }
 
   /** Tells whether a ready method has had twice the calls after which it would wait no more. */
-  boolean isOverdue(int number, Vm vm) {
+  private boolean isOverdue(int number, Vm vm) {
     VmMethod method = method(number, vm);
     int former = heritage.profile(number).calls();
     return method == null

@@ -7,18 +7,21 @@ import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.heritage.ProfileWriter;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.NanChecks;
 import fleetwarm.hotspot.record.Receivers;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.Tap;
-import fleetwarm.hotspot.seeder.Schedule.Stage;
+import fleetwarm.hotspot.seeder.CompilePlan.Stage;
 import fleetwarm.hotspot.seeder.Settling.Phase;
 import fleetwarm.hotspot.vm.Holds;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.io.File;
@@ -62,8 +65,8 @@ final class CompileReader implements Runnable {
   /** Whether a full heap has ended the thread. It could not have said so itself. */
   volatile boolean starved;
 
-  /** Whether C2 waits now for the profiles to settle. */
-  volatile boolean isProfiling;
+  /** That of its plan, and the last once the thread has ended. */
+  volatile Stage stage = Stage.OPENING;
 
   /** Whether C2 has compiled a method that is not the JDK's. */
   volatile boolean sawServiceCode;
@@ -85,28 +88,28 @@ final class CompileReader implements Runnable {
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final Loaders loaders = new Loaders();
   private final List<Finished> withheld = new ArrayList<>();
+  private final CompilePlan plan;
   private int unloaded;
+  private long trips;
+  private long nextCount = COMPILES_BETWEEN_COUNTS;
+  private long proxiesNs = System.nanoTime();
+
+  /** Whether the plan has been hurried for each of those requests. */
+  private boolean servesFinish;
+
+  private boolean servesDrain;
   private volatile boolean finishing;
-  private volatile boolean hasHeldC2;
-  private volatile boolean hasMoreToCome = true;
   private volatile long finishByNs;
   private volatile @Nullable Tap opened;
 
   CompileReader(Seeder.Setup setup, Runnable wake) {
     this.setup = setup;
     this.wake = wake;
-    heir = new Heir(setup.estate(), setup.division());
+    heir = new Heir(setup.estate());
+    int cores = Runtime.getRuntime().availableProcessors();
+    Pace pace = new Pace(cores, System.nanoTime(), CpuTime.ofProcessNs());
+    plan = new CompilePlan(VmFlags.get("Tier4InvocationThreshold"), pace);
     profileWriter = new ProfileWriter(setup.estate());
-  }
-
-  /** Whether it is still profiling, or has yet to ask for some of the code. */
-  boolean hasMoreToCome() {
-    return hasMoreToCome;
-  }
-
-  /** Whether hot methods lack code because C2 was made to wait. */
-  boolean hasHeldC2() {
-    return hasHeldC2;
   }
 
   boolean isFinishing() {
@@ -155,7 +158,7 @@ final class CompileReader implements Runnable {
         setup.standing().giveUp(e.getClass().getName());
       }
     } finally {
-      hasMoreToCome = false;
+      stage = Stage.DONE;
     }
   }
 
@@ -178,60 +181,19 @@ final class CompileReader implements Runnable {
       }
       session = session.renewedIfStale();
       ClassWatch classes = new ClassWatch(setup);
-      Schedule schedule = new Schedule(profiling, setup.division());
-      long trips = Tripwires.trips();
-      boolean wasFinishing = false;
-      boolean wasDraining = false;
-      long nextCount = COMPILES_BETWEEN_COUNTS;
-      long proxiesNs = System.nanoTime();
-      for (long lastNs = proxiesNs; tap.isOpen() && !isOverdue(); ) {
+      plan.startOver(Tap.lastCompile(), System.nanoTime());
+      trips = Tripwires.trips();
+      for (long lastNs = System.nanoTime(); tap.isOpen() && !isOverdue(); ) {
         session = session.renewedIfStale();
-        boolean finishes = finishing; // Read first, as no request to start over comes after it.
-        boolean draining = drains; // Likewise.
-        if (startsOver || trips != Tripwires.trips()) {
-          trips = Tripwires.trips(); // Instances will drop what folds a static that is located.
-          startsOver = false;
-          schedule = schedule.anew();
-          wasFinishing = false;
-          wasDraining = false;
-        }
-        if ((finishes && !wasFinishing) || (draining && !wasDraining)) {
-          profiling.end();
-          schedule.hurry();
-        }
-        wasFinishing = finishes;
-        wasDraining = draining;
-        Phase before = profiling.phase();
-        profiling.look();
-        if (before == Phase.OPENING && profiling.phase() == Phase.PROFILING) {
-          withheld.clear();
-        }
-        handOver(profiling.phase());
+        takeRequests(profiling);
         try {
-          profiling.inherit(session);
-          schedule.advance(session.vm);
-          Stage stage = schedule.stage();
-          boolean hasHadAllHot = profiling.phase() == Phase.SETTLED && stage != Stage.HOT;
-          if (heir.hasWaited() && hasHadAllHot && !isCutShort) {
-            profileWriter.writeIfBetter(session.vm, session.capturer, heir, stage == Stage.DONE);
-          }
-          hasMoreToCome = stage != Stage.DONE || profiling.phase() != Phase.SETTLED;
-          isProfiling = profiling.phase() == Phase.PROFILING;
-          hasHeldC2 = isProfiling || (hasHeldC2 && stage == Stage.HOT);
-          if (finishes && stage != Stage.HOT && !complete) {
-            complete = classes.lookAtAll();
-          }
-          if ((finishes || draining) && stage == Stage.DONE && classes.lookAtAll()) {
-            if (finishes) {
-              return;
-            }
-            wasDraining = false;
-            drains = false;
+          advance(session, profiling);
+          if (hasFinished(classes)) {
+            return;
           }
           session.vm.release();
-          boolean hasRecord =
-              tap.await(
-                  finishing || draining ? HURRIED_MS : stage == Stage.DONE ? IDLE_MS : SWEEPING_MS);
+          int waitMs = stage == Stage.DONE ? IDLE_MS : SWEEPING_MS;
+          boolean hasRecord = tap.await(finishing || servesDrain ? HURRIED_MS : waitMs);
           if (!classes.glance()) {
             tap.close();
             profiling.close();
@@ -239,16 +201,9 @@ final class CompileReader implements Runnable {
           } else if (hasRecord) {
             lastNs = System.nanoTime();
             session = session.renewedIfStale();
-            take(tap, session, schedule);
+            take(tap, session);
             handOver(profiling.phase());
-            if (lastNs - proxiesNs > SWEEP_NS && !Marking.isUnderWay()) {
-              Sweep.keepProxiesApart(session.vm);
-              proxiesNs = lastNs;
-            }
-            if (compiles.get() >= nextCount && !Marking.isUnderWay()) {
-              nextCount = compiles.get() + COMPILES_BETWEEN_COUNTS;
-              session = withoutUnloaded(session, schedule);
-            }
+            session = tidied(session, lastNs);
             busyNs.addAndGet(System.nanoTime() - lastNs);
           } else if (System.nanoTime() - lastNs > REST_NS && session.vm.size() > 0) {
             session = session.rested();
@@ -264,12 +219,75 @@ final class CompileReader implements Runnable {
     }
   }
 
-  private Session withoutUnloaded(Session session, Schedule schedule) {
+  /** Tells the plan what other threads have asked for. */
+  private void takeRequests(Profiling profiling) {
+    boolean finishes = finishing; // Read first, as no request to start over comes after it.
+    boolean draining = drains; // Likewise.
+    if (startsOver || trips != Tripwires.trips()) {
+      trips = Tripwires.trips(); // Instances will drop what folds a static that is located.
+      startsOver = false;
+      plan.startOver(Tap.lastCompile(), System.nanoTime());
+      servesFinish = false;
+      servesDrain = false;
+    }
+    if ((finishes && !servesFinish) || (draining && !servesDrain)) {
+      profiling.end();
+      plan.hurry();
+    }
+    servesFinish = finishes;
+    servesDrain = draining;
+  }
+
+  private void advance(Session session, Profiling profiling) {
+    Phase before = profiling.phase();
+    profiling.look();
+    if (before == Phase.OPENING && profiling.phase() == Phase.PROFILING) {
+      withheld.clear();
+    }
+    handOver(profiling.phase());
+    profiling.inherit(session, plan);
+    plan.advance(jitOf(session), profiling.phase(), System.nanoTime(), CpuTime.ofProcessNs());
+    profiling.reserveC2(plan.reservesC2());
+    if (heir.hasWaited() && plan.stage().hasHadAllHot() && !isCutShort) {
+      profileWriter.writeIfBetter(session.vm, session.capturer, heir, plan.stage() == Stage.DONE);
+    }
+    stage = plan.stage();
+  }
+
+  /** Answers the requests that are met, and tells whether that was the one to finish. */
+  private boolean hasFinished(ClassWatch classes) {
+    if (servesFinish && stage.hasHadAllHot() && !complete) {
+      complete = classes.lookAtAll();
+    }
+    if (!(servesFinish || servesDrain) || stage != Stage.DONE || !classes.lookAtAll()) {
+      return false;
+    }
+    if (!servesFinish) {
+      servesDrain = false;
+      drains = false;
+    }
+    return servesFinish;
+  }
+
+  private Jit jitOf(Session session) {
+    return new LiveJit(session.vm, heir, setup.division());
+  }
+
+  /** Does the chores that need a list of all classes, each now and then. */
+  private Session tidied(Session session, long nowNs) {
+    if (nowNs - proxiesNs > SWEEP_NS && !Marking.isUnderWay()) {
+      session.keepProxiesApart();
+      proxiesNs = nowNs;
+    }
+    if (compiles.get() < nextCount || Marking.isUnderWay()) {
+      return session;
+    }
+    nextCount = compiles.get() + COMPILES_BETWEEN_COUNTS;
     unloaded += profileWriter.forgetUnloaded(session.vm);
     if (unloaded < MANY_UNLOADED) {
       return session;
     }
-    schedule.forgetUnloaded(session.vm);
+    plan.forgetUnloaded(jitOf(session));
     unloaded = 0;
     return session.rested();
   }
@@ -299,19 +317,20 @@ final class CompileReader implements Runnable {
     wake.run();
   }
 
-  private void take(Tap tap, Session session, Schedule schedule) {
+  private void take(Tap tap, Session session) {
     try {
       Compilation compilation = tap.take(session.vm);
       if (compilation != null && !OwnCode.has(compilation.method().holder.mirror())) {
-        capture(compilation, session, schedule);
+        capture(compilation, session);
       }
     } catch (Redefined e) {
-      schedule.makeUpFor(tap.lastTaken());
+      plan.replace(tap.lastTaken().method(), tap.lastTaken().compileId());
     }
   }
 
-  private void capture(Compilation compilation, Session session, Schedule schedule) {
+  private void capture(Compilation compilation, Session session) {
     VmMethod method = compilation.method();
+    long id = method.id();
     compiles.incrementAndGet();
     ClassLoader loader = method.holder.mirror().getClassLoader();
     // The agent's first classes may be on the service's class path.
@@ -319,25 +338,40 @@ final class CompileReader implements Runnable {
     if (loader != null && loader != ClassLoader.getPlatformClassLoader() && !isOurs) {
       sawServiceCode = true;
     }
+    if (!plan.compiled(id, compilation.id(), compilation.isForLoop())) {
+      return;
+    }
+    if (compilation.triesVectors() && !compilation.hasVectors() && !compilation.isForLoop()) {
+      // That costs no try, as the next compile cannot come here.
+      NanChecks.testAllOf(method);
+      plan.replace(id, compilation.id());
+      return;
+    }
     try {
-      if (schedule.hear(compilation)) {
-        Entry entry = session.capturer.capture(compilation);
-        boolean isLukewarm = schedule.stage() == Schedule.Stage.LUKEWARM;
-        boolean anyCodeWillDo = isLukewarm && !heir.sparesNothingOn(method);
-        withheld.add(
-            new Finished(
-                entry, compilation.id(), schedule.debuts.placeOf(compilation), anyCodeWillDo));
-        heir.hear(method);
-        profileWriter.hear(compilation, entry, isLukewarm);
-        refusals.shared(method.toString());
-        NanChecks.tryVectorsIn(method);
-      }
+      Entry entry = session.capturer.capture(compilation);
+      boolean isLukewarm = plan.stage() == Stage.LUKEWARM;
+      boolean anyCodeWillDo = isLukewarm && !heir.sparesNothingOn(method);
+      int place = plan.placeOf(id, compilation.id());
+      withheld.add(new Finished(entry, compilation.id(), place, anyCodeWillDo));
+      heir.hear(method);
+      profileWriter.hear(compilation, entry, isLukewarm);
+      refusals.shared(method.toString());
+      NanChecks.tryVectorsIn(method);
     } catch (Refusal refusal) {
-      boolean triesAgain = refusal.mended && schedule.compileAgain(compilation);
+      boolean triesAgain = refusal.mended && plan.tryAgain(id, compilation.id());
       if (!triesAgain && refusal.reason == Refusal.Reason.RECURSION) {
-        schedule.leaveToC1(compilation);
+        leaveToC1(method);
       }
       refusals.add(method.toString(), refusal, triesAgain);
+    }
+  }
+
+  /** For good, as C2's frame is too large. The VM then takes the profiling out of C1's code. */
+  private void leaveToC1(VmMethod method) {
+    if (VmCompilers.hasCompilerFor(Jit.PROFILING)
+        && !method.hasFlags(Unpublished.METHOD_NOT_FOR_C1)) {
+      method.addFlags(Unpublished.METHOD_NOT_FOR_C2);
+      plan.profileAgain(method.id());
     }
   }
 }

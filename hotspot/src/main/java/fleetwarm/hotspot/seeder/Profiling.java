@@ -21,7 +21,7 @@ final class Profiling implements AutoCloseable {
   private static final int WHILE_IDLE = 500;
   private static final int FEW_COMPILES = 20;
 
-  final Heir heir;
+  private final Heir heir;
   private final Thresholds thresholds = new Thresholds();
   private final FullProfiles fullProfiles;
   private final Settling settling = new Settling(Runtime.getRuntime().availableProcessors());
@@ -50,14 +50,18 @@ final class Profiling implements AutoCloseable {
     return phase;
   }
 
-  /** Lets the heir work, which may end the wait early, or draw it out until C2 has had its list. */
-  void inherit(Session session) {
+  /** Lets the heir work, which gives the plan its hottest methods, and may end the wait early. */
+  void inherit(Session session, CompilePlan plan) {
     boolean hadHeritage = heir.hasHeritage();
-    if (heir.isThrough()) {
+    if (hadHeritage
+        && heir.isThrough(!plan.hasHottest(), System.nanoTime(), CpuTime.ofProcessNs())) {
       heir.advance(session.vm, session.capturer, /* waits= */ false);
       settling.endAt(Census.take().facts());
     }
     heir.advance(session.vm, session.capturer, !isOver && settling.phase() == Phase.PROFILING);
+    for (Heir.Ripe ripe = heir.nextRipe(); ripe != null; ripe = heir.nextRipe()) {
+      plan.inherit(ripe.method(), ripe.rank());
+    }
     if (heir.hasHeritage() && !hadHeritage) {
       tell("fleetwarm: this seeder starts from what an earlier one has learnt");
     }
@@ -109,7 +113,7 @@ final class Profiling implements AutoCloseable {
 
   private void follow(Phase next) {
     if (!isOver) {
-      enter(phase == Phase.PROFILING && heir.hasMoreForC2() ? phase : next);
+      enter(next);
     }
   }
 

@@ -11,6 +11,7 @@ import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.role.Standing;
+import fleetwarm.hotspot.seeder.CompilePlan.Stage;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmLoader;
@@ -105,13 +106,13 @@ public final class Seeder implements Role, Observer<World> {
         !isAllSaved()
             || Steering.backlog() > 0
             || Steering.isStopped()
-            || reader.hasMoreToCome()
+            || reader.stage != Stage.DONE
             || setup.estate.isBusy());
   }
 
   @Override
   public boolean keepsC2Waiting() {
-    return reader.isProfiling;
+    return reader.stage == Stage.PROFILING;
   }
 
   @Override
@@ -250,7 +251,7 @@ public final class Seeder implements Role, Observer<World> {
       evidence = lastEvidence(succeeds);
     }
     witness.close();
-    boolean owesCode = evidence.isEmpty() ? reader.hasHeldC2() : !standing.isSeeded();
+    boolean owesCode = evidence.isEmpty() ? reader.stage.lacksHotCode() : !standing.isSeeded();
     reader.isCutShort = evidence.isEmpty() && owesCode && (leaves || !succeeds);
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());

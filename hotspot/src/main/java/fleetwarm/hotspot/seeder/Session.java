@@ -8,6 +8,7 @@ import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,6 +61,18 @@ final class Session {
       next.vm.release();
     }
     return next;
+  }
+
+  /** A proxy's methods cannot travel, so a caller that inlined one would be compiled in vain. */
+  void keepProxiesApart() {
+    for (Class<?> type : vm.loadedClasses()) {
+      if (VmClass.isProxy(type) && VmClass.isLinked(type)) {
+        VmClass proxy = vm.classOf(type);
+        for (int i = 0; i < proxy.methodCount(); i++) {
+          proxy.method(i).addFlags(VmMethod.DONT_INLINE);
+        }
+      }
+    }
   }
 
   Session rested() {

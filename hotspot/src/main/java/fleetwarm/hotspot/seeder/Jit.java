@@ -1,0 +1,87 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.hotspot.code.Header;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JVM as a {@link CompilePlan} sees it: the questions that the plan asks, and its requests.
+ * Methods go by their ids. Any call can be cut short by a redefinition.
+ */
+interface Jit {
+  /** The level of C1's code for a method that C2 could not improve. */
+  int TRIVIAL = 1;
+
+  /** That of C1's code that profiles. */
+  int PROFILING = 3;
+
+  int OPTIMIZED = Header.TOP_LEVEL;
+
+  /**
+   * A method at one moment.
+   *
+   * @param version changes when its class is redefined
+   * @param heat its calls, and if it is called again and again, the turns of its loops too
+   * @param isQueued whether either compiler has it, in which case the VM ignores a request. That
+   *     lasts until the record of its compile has been read.
+   * @param compileId HotSpot's number for its code, or 0
+   */
+  record Method(
+      long id,
+      long version,
+      long heat,
+      boolean isQueued,
+      int level,
+      int compileId,
+      boolean isOfTheJdk) {
+    boolean lacksCode() {
+      return level != OPTIMIZED && level != TRIVIAL;
+    }
+  }
+
+  /** All that have code or so much heat. Listing them keeps every class loaded for a while. */
+  List<Method> methods(long leastHeat);
+
+  /** False while that would keep dead classes through a collection. */
+  boolean mayList();
+
+  /** Null once it is unloaded. */
+  @Nullable Method method(long id);
+
+  /** For each of these, the versions of the methods that it calls often. */
+  List<List<Long>> callees(List<Method> callers);
+
+  /** How many compiles wait for C2. */
+  int backlog();
+
+  /** Whether the compilers have stopped, so that nothing will leave their queues. */
+  boolean isStopped();
+
+  /** How many there have been. The VM fails each compile during which there is one. */
+  long redefinitions();
+
+  /** Whether this seeder has an earlier one's profiles. */
+  boolean isHeir();
+
+  /** Whether an heir's code for it would be made from the thin profile of a changed method. */
+  boolean isTooEarlyFor(long id);
+
+  /** Whether another seeder has published it: one of this cohort, unless any will do. */
+  boolean isPublished(long id, boolean anyCodeWillDo);
+
+  /** Which of so many methods to take next, from 0, so that seeders take different ones. */
+  int pick(int count);
+
+  /** Asks for code of a level, and tells whether the method may have such. */
+  boolean compile(long id, int level);
+
+  /** Has its next compile inline little, as the service has stopped calling it. */
+  void spareEffortOn(long id);
+
+  /**
+   * Lets a request replace C2's code whose number is at most this, and tells whether the method may
+   * have code of that level. The old code stays in use until then, since the method would need more
+   * stack in the interpreter than it does under plain {@code java}.
+   */
+  boolean giveWay(long id, int compileId, int level);
+}

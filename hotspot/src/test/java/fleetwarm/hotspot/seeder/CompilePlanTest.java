@@ -1,0 +1,165 @@
+package fleetwarm.hotspot.seeder;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import fleetwarm.hotspot.seeder.CompilePlan.Stage;
+import fleetwarm.hotspot.seeder.Settling.Phase;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class CompilePlanTest {
+  private static final String THREE_HOT = "9000 0 5\n8000 0 5\n7000 0 5";
+
+  @Test
+  void payments_getsEachMethodOnce_andTheHotBeforeTheLukewarm() throws IOException {
+    RecordedJit jit = afterAWait(payments());
+
+    jit.runUntil(() -> !jit.plan.reservesC2());
+    assertThat(jit.longestBacklog).isEqualTo(HottestFirst.BACKLOG);
+    finish(jit);
+
+    assertThat(jit.entries).hasSameSizeAs(jit.all).doesNotHaveDuplicates();
+    assertThat(jit.entries.stream().map(id -> jit.get(id).heat() < RecordedJit.HOT).toList())
+        .isSorted();
+  }
+
+  @Test
+  void hotMethods_comeAfterTheirCallees_andOtherwiseTheHottestFirst() {
+    RecordedJit jit = afterAWait("9000 0 5 3\n8000 0 5 4 1\n7000 0 5 4\n6000 0 5");
+
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(4L, 3L, 1L, 2L);
+  }
+
+  @Test
+  void hotMethods_thatCallEachOther_areAllCompiled() {
+    RecordedJit jit = afterAWait("9000 0 5 1 2\n8000 0 5 3 1\n7000 0 5 1 2");
+
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(3L, 2L, 1L);
+  }
+
+  @Test
+  void wait_sendsC2sCodeBackToProfiling_andKeepsItsPlaceInAPack() {
+    RecordedJit jit = new RecordedJit(THREE_HOT);
+    jit.get(1).level = Jit.OPTIMIZED;
+    jit.get(1).compileId = 77;
+    jit.compile(2, Jit.OPTIMIZED);
+
+    jit.enter(Phase.PROFILING);
+    jit.runFor(10_000);
+
+    assertThat(jit.all).allMatch(method -> method.level == Jit.PROFILING);
+    assertThat(jit.entries).isEmpty();
+    assertThat(jit.plan.placeOf(1, 5_000)).isEqualTo(77);
+  }
+
+  @Test
+  void inherited_areCompiledDuringTheWait_andLastIfAnotherSeederHasPublishedThem() {
+    RecordedJit jit = new RecordedJit("300 0 5\n".repeat(40));
+    jit.enter(Phase.PROFILING);
+    jit.publishedByOthers.add(1L);
+    jit.all.forEach(method -> jit.plan.inherit(method.id, (int) method.id));
+
+    jit.runFor(1_000);
+
+    assertThat(jit.plan.stage()).isEqualTo(Stage.PROFILING);
+    assertThat(jit.entries).hasSize(40);
+    assertThat(jit.entries.indexOf(1L)).isGreaterThanOrEqualTo(40 - HottestFirst.BACKLOG);
+  }
+
+  @Test
+  void lukewarm_thatAnotherSeederHasPublished_isLeftOut() {
+    RecordedJit jit = afterAWait("300 0 5\n400 0 5\n100 0 5");
+    jit.publishedByOthers.add(1L);
+
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(2L);
+  }
+
+  @Test
+  void hurry_withoutAWait_compilesWhatIsHot_butNoLukewarmOfTheJdkInASmallProgram() {
+    RecordedJit jit = new RecordedJit("9000 1 5\n300 1 5\n300 0 5");
+    jit.enter(Phase.SETTLED);
+
+    jit.plan.hurry();
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void laterSweep_findsWhatHasWarmedOrWasRedefined() {
+    RecordedJit jit = afterAWait("300 0 5\n100 0 5\n300 0 5");
+    finish(jit);
+    jit.entries.clear();
+    jit.get(2).line[0] = 300;
+    jit.get(3).version = 33;
+    jit.get(3).level = 0;
+
+    jit.runFor(CompilePlan.FIRST_SWEEP_NS / 1_000_000);
+
+    assertThat(jit.entries).containsExactlyInAnyOrder(2L, 3L);
+  }
+
+  @Test
+  void startOver_makesAllCodeAgain() {
+    RecordedJit jit = afterAWait(THREE_HOT);
+    finish(jit);
+    jit.entries.clear();
+
+    jit.startOver();
+    jit.runFor(5_000);
+
+    assertThat(jit.entries).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  @Test
+  void replacement_thatARedefinitionHasFailed_isAskedForAgain() {
+    RecordedJit jit = afterAWait("9000 0 500");
+    finish(jit);
+
+    jit.plan.replace(1, jit.get(1).compileId);
+    jit.runFor(100);
+    jit.redefine();
+    jit.runFor(5_000);
+
+    assertThat(jit.entries).isEqualTo(List.of(1L, 1L));
+  }
+
+  @Test
+  void tryAgain_ends() {
+    RecordedJit jit = new RecordedJit(THREE_HOT);
+    for (int i = 0; i < CompilePlan.MOST_TRIES; i++) {
+      assertThat(jit.plan.tryAgain(1, i)).isTrue();
+    }
+
+    assertThat(jit.plan.tryAgain(1, 99)).isFalse();
+  }
+
+  private static RecordedJit afterAWait(String recording) {
+    RecordedJit jit = new RecordedJit(recording);
+    jit.enter(Phase.PROFILING);
+    jit.enter(Phase.SETTLED);
+    return jit;
+  }
+
+  private static void finish(RecordedJit jit) {
+    jit.runUntil(
+        () -> jit.plan.stage() == Stage.DONE && jit.all.stream().noneMatch(m -> m.isQueued));
+  }
+
+  /** See journal/one-plan.md. */
+  private static String payments() throws IOException {
+    try (InputStream in = CompilePlanTest.class.getResourceAsStream("payments-seeding.txt")) {
+      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package fleetwarm.hotspot.seeder;
+
+import fleetwarm.hotspot.seeder.Settling.Phase;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a seeding for a plan, with one C2 thread and a simulated clock. Each line of a recording
+ * is a method, whose id is that line's number: its heat at the wait's end, 1 if it is the JDK's,
+ * the milliseconds that C2 took, and the ids of its frequent callees.
+ */
+final class RecordedJit implements Jit {
+  static final long HOT = 5_000;
+  private static final long MS = 1_000_000;
+
+  static final class Recorded {
+    final long id;
+    final long[] line;
+    long version;
+    int level = PROFILING;
+    int compileId;
+    boolean isQueued;
+
+    Recorded(long id, long[] line) {
+      this.id = id;
+      this.line = line;
+      version = id;
+    }
+
+    long heat() {
+      return line[0];
+    }
+
+    List<Long> callees() {
+      return Arrays.stream(line).skip(3).boxed().toList();
+    }
+  }
+
+  final List<Recorded> all = new ArrayList<>();
+  final CompilePlan plan = new CompilePlan(HOT, new Pace(2, 0, 0));
+
+  /** The methods whose compiles the plan has taken for entries, in their order. */
+  final List<Long> entries = new ArrayList<>();
+
+  final Set<Long> publishedByOthers = new HashSet<>();
+  Phase phase = Phase.OPENING;
+  double busyCores;
+  long nowMs;
+  int longestBacklog;
+  private final Deque<Recorded> queue = new ArrayDeque<>();
+  private @Nullable Recorded compiling;
+  private long endMs;
+  private long cpuNs;
+  private int lastCompileId;
+  private long redefinitions;
+
+  RecordedJit(String recording) {
+    for (String line : recording.lines().toList()) {
+      long[] numbers = Arrays.stream(line.split(" ")).mapToLong(Long::parseLong).toArray();
+      all.add(new Recorded(all.size() + 1, numbers));
+    }
+    plan.startOver(0, 0);
+  }
+
+  Recorded get(long id) {
+    return all.get((int) id - 1);
+  }
+
+  void enter(Phase next) {
+    phase = next;
+    step();
+  }
+
+  void runFor(long ms) {
+    long untilMs = nowMs + ms;
+    runUntil(() -> nowMs >= untilMs);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      if (nowMs > 3_600_000) {
+        throw new AssertionError("after an hour the plan is at " + plan.stage());
+      }
+      step();
+    }
+  }
+
+  void startOver() {
+    plan.startOver(lastCompileId, nowMs * MS);
+  }
+
+  /** Fails the compile that is under way, as any redefinition does. */
+  void redefine() {
+    redefinitions++;
+    if (compiling != null) {
+      compiling.isQueued = false;
+      compiling = null;
+    }
+  }
+
+  /** Goes on to the reader's next wake-up. The queue is taken from its end, as C2 reorders it. */
+  private void step() {
+    long tookMs = compiling == null ? 50 : Math.min(50, endMs - nowMs);
+    nowMs += tookMs;
+    cpuNs += (long) (tookMs * MS * (busyCores + (compiling == null ? 0 : 1)));
+    if (compiling != null && nowMs >= endMs) {
+      compiling.isQueued = false;
+      compiling.level = OPTIMIZED;
+      compiling.compileId = ++lastCompileId;
+      if (plan.compiled(compiling.id, compiling.compileId, /* isForLoop= */ false)) {
+        entries.add(compiling.id);
+      }
+      compiling = null;
+    }
+    plan.advance(this, phase, nowMs * MS, cpuNs);
+    longestBacklog = Math.max(longestBacklog, queue.size());
+    if (compiling == null && !queue.isEmpty()) {
+      compiling = queue.removeLast();
+      endMs = nowMs + compiling.line[2];
+    }
+  }
+
+  @Override
+  public List<Method> methods(long leastHeat) {
+    return all.stream().map(each -> method(each.id)).toList();
+  }
+
+  @Override
+  public boolean mayList() {
+    return true;
+  }
+
+  @Override
+  public Method method(long id) {
+    Recorded it = get(id);
+    return new Method(
+        id, it.version, it.heat(), it.isQueued, it.level, it.compileId, it.line[1] == 1);
+  }
+
+  @Override
+  public List<List<Long>> callees(List<Method> callers) {
+    return callers.stream().map(caller -> get(caller.id()).callees()).toList();
+  }
+
+  @Override
+  public int backlog() {
+    return queue.size();
+  }
+
+  @Override
+  public boolean isStopped() {
+    return false;
+  }
+
+  @Override
+  public long redefinitions() {
+    return redefinitions;
+  }
+
+  @Override
+  public boolean isHeir() {
+    return false;
+  }
+
+  @Override
+  public boolean isTooEarlyFor(long id) {
+    return false;
+  }
+
+  @Override
+  public boolean isPublished(long id, boolean anyCodeWillDo) {
+    return publishedByOthers.contains(id);
+  }
+
+  @Override
+  public int pick(int count) {
+    return 0;
+  }
+
+  @Override
+  public boolean compile(long id, int level) {
+    Recorded it = get(id);
+    if (!it.isQueued && it.level != level && level == OPTIMIZED) {
+      it.isQueued = true;
+      queue.add(it);
+    } else if (!it.isQueued && it.level != level) {
+      it.level = level;
+      it.compileId = ++lastCompileId;
+    }
+    return true;
+  }
+
+  @Override
+  public void spareEffortOn(long id) {}
+
+  @Override
+  public boolean giveWay(long id, int compileId, int level) {
+    Recorded it = get(id);
+    it.level = it.level == OPTIMIZED && it.compileId <= compileId ? TRIVIAL : it.level;
+    return true;
+  }
+}
