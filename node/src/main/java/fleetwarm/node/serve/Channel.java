@@ -63,6 +63,7 @@ final class Channel {
   private final AtomicInteger connectedPublishers = new AtomicInteger();
   private final AtomicInteger heldBoots = new AtomicInteger();
   private long restUntilMs = Long.MIN_VALUE;
+  private long behindSinceMs = Long.MAX_VALUE;
   private volatile long wokenAtMs;
   private volatile long restingAt;
   private volatile long dormantUntilMs = Long.MIN_VALUE;
@@ -298,10 +299,15 @@ final class Channel {
     if (heartbeat) {
       turn.idle().forEach(Poll::heartbeat);
     }
-    if (wanted) {
+    if (wanted && !lag.isLateAnywhere()) {
       press.keepFresh(now, view, bootedAtMs);
     }
     boolean hasMore = turn.finish();
+    // It counts even if the followers have given up waiting, since they are late elsewhere.
+    behindSinceMs = hasMore ? Math.min(behindSinceMs, wokenAtMs) : Long.MAX_VALUE;
+    if (hasMore) {
+      lag.noteWait(behindSinceMs);
+    }
     if (turn.writtenBytes() >= BULKY_BYTES) {
       bulkyUntilMs = shop.nowMs() + BULKY_MS;
     }

@@ -1,10 +1,9 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.FeedLag;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 
@@ -12,18 +11,24 @@ import java.util.function.LongSupplier;
  * Lets publishes in no faster than the feeds of all nodes can bring them to their followers, so
  * that overload delays a save and not a saved entry.
  *
- * <p>It is a bucket of bytes. Its rate falls quickly while any node's feeds are late, and grows
+ * <p>It is a bucket of bytes, which all growth of the store drains. Pulls count too, or the rates
+ * of all nodes would add up. The rate falls quickly while any node's feeds are late, and grows
  * slowly while they are not and the bucket runs low. It never falls below a floor, so a sick node
  * cannot stop saves. Any thread may call it.
  */
 final class PublishPacer {
-  /** About what one thread writes of a feed of machine code. */
-  static final long USUAL_BYTES_PER_S = 8 << 20;
+  /** About half of what one thread writes of a feed of machine code. */
+  static final long USUAL_BYTES_PER_S = 4 << 20;
 
   static final long LEAST_BYTES_PER_S = 2 << 20;
 
   /** What a request costs a node beside its content. */
   private static final long REQUEST_BYTES = 4 << 10;
+
+  /** A few such publishes in each beat wait for nothing, so a burst holds up no quiet seeder. */
+  private static final long SMALL_BYTES = 16 << 10;
+
+  private static final int SMALL_PER_BEAT = 8;
 
   /** A client waits twice as long before it gives up on its own. */
   private static final long LONGEST_WAIT_MS = 1_000;
@@ -32,26 +37,27 @@ final class PublishPacer {
   private static final long MOST_WAITING_BYTES = 24 << 20;
 
   private static final double BURST_S = 0.25;
-  private static final double FALL_PER_BEAT = 0.9;
+  private static final double FALL_PER_BEAT = 0.85;
   private static final double GROWTH_PER_BEAT = 1.03;
 
-  /** A small publish passes larger ones that came a little earlier, so none waits for ever. */
-  private static final long PASSED_BYTES_PER_MS = 2 << 10;
+  /** A rate that goes unused is no longer known to be safe. */
+  private static final double DECAY_PER_BEAT = 0.99;
 
-  private record Waiting(long bytes, long sinceMs, Runnable admit, Runnable refuse) {
-    long placeMs() {
-      return sinceMs + Math.min(bytes / PASSED_BYTES_PER_MS, LONGEST_WAIT_MS / 2);
-    }
-  }
+  private record Waiting(long bytes, long sinceMs, Runnable admit, Runnable refuse) {}
 
   private final FeedLag lag;
   private final LongSupplier clockMs;
-  private final Queue<Waiting> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(Waiting::placeMs));
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
   private double bytesPerS = USUAL_BYTES_PER_S;
   private double creditBytes = BURST_S * USUAL_BYTES_PER_S;
   private long filledAtMs;
   private long waitingBytes;
+
+  /** Of the publishes that are admitted and have yet to reach the store. */
+  private long promisedBytes;
+
+  private long storedBytes = Long.MAX_VALUE;
+  private int smallLeft = SMALL_PER_BEAT;
   private int unanswered;
 
   PublishPacer(FeedLag lag, LongSupplier clockMs) {
@@ -60,39 +66,47 @@ final class PublishPacer {
     filledAtMs = clockMs.getAsLong();
   }
 
-  /** Runs one of the two, now or later. Once it has admitted a publish, call {@link #answered}. */
+  /**
+   * Runs one of the two, now or later. For each that it admits, call {@link #noteStore} with its
+   * bytes, and {@link #answered}.
+   */
   void submit(long bytes, Runnable admit, Runnable refuse) {
-    if (enqueue(new Waiting(bytes, clockMs.getAsLong(), admit, refuse))) {
-      takeDue().forEach(Runnable::run);
-    } else {
-      refuse.run();
-    }
+    enqueue(new Waiting(bytes, clockMs.getAsLong(), admit, refuse)).run();
   }
 
-  private synchronized boolean enqueue(Waiting publish) {
-    if (waitingBytes + publish.bytes > MOST_WAITING_BYTES) {
-      return false;
+  private synchronized Runnable enqueue(Waiting publish) {
+    if (publish.bytes <= SMALL_BYTES && smallLeft > 0) {
+      smallLeft--;
+      return admit(publish);
+    } else if (waitingBytes + publish.bytes > MOST_WAITING_BYTES) {
+      return publish.refuse;
     }
     waitingBytes += publish.bytes;
-    return waiting.add(publish);
+    waiting.add(publish);
+    return this::admitDue;
   }
 
-  /** Gives back what a publish has not added to the store, as when it was sent again. */
-  synchronized void refund(long bytes) {
-    creditBytes += bytes;
+  /** Takes the store's size, and the bytes of an admitted publish if it has just dealt with one. */
+  void noteStore(long itsBytes, long publishBytes) {
+    synchronized (this) {
+      promisedBytes -= publishBytes;
+      charge(Math.max(0, itsBytes - storedBytes));
+      storedBytes = itsBytes;
+    }
+    admitDue();
   }
 
   void answered() {
     synchronized (this) {
       unanswered--;
     }
-    takeDue().forEach(Runnable::run);
+    admitDue();
   }
 
   /** Call every {@link Service#BEAT_MS}. */
   void beat() {
     adjust();
-    takeDue().forEach(Runnable::run);
+    admitDue();
     takeOverdue().forEach(Runnable::run);
   }
 
@@ -101,38 +115,59 @@ final class PublishPacer {
   }
 
   private synchronized void adjust() {
-    boolean runsLow = creditBytes < BURST_S * bytesPerS / 2;
+    smallLeft = SMALL_PER_BEAT;
     if (lag.isLateAnywhere()) {
       bytesPerS = Math.max(LEAST_BYTES_PER_S, bytesPerS * FALL_PER_BEAT);
-    } else if (runsLow || bytesPerS < USUAL_BYTES_PER_S) {
+    } else if (!waiting.isEmpty() || bytesPerS < USUAL_BYTES_PER_S) {
       bytesPerS *= GROWTH_PER_BEAT;
-    } else {
-      bytesPerS = Math.max(USUAL_BYTES_PER_S, bytesPerS / GROWTH_PER_BEAT);
+    } else if (creditBytes > BURST_S * bytesPerS / 2) {
+      bytesPerS = Math.max(USUAL_BYTES_PER_S, bytesPerS * DECAY_PER_BEAT);
     }
   }
 
-  private synchronized List<Runnable> takeDue() {
+  /** A debt is paid within a second, however much has come. */
+  private void charge(long bytes) {
+    fill();
+    creditBytes = Math.max(creditBytes - bytes, -bytesPerS);
+  }
+
+  private void fill() {
     long nowMs = clockMs.getAsLong();
-    double burstBytes = BURST_S * bytesPerS;
-    creditBytes = Math.min(creditBytes + bytesPerS * (nowMs - filledAtMs) / 1_000, burstBytes);
+    creditBytes =
+        Math.min(creditBytes + bytesPerS * (nowMs - filledAtMs) / 1_000, BURST_S * bytesPerS);
     filledAtMs = nowMs;
+  }
+
+  private Runnable admit(Waiting publish) {
+    charge(REQUEST_BYTES);
+    promisedBytes += publish.bytes;
+    unanswered++;
+    return publish.admit;
+  }
+
+  private void admitDue() {
     List<Runnable> due = new ArrayList<>();
-    while (!waiting.isEmpty() && (creditBytes > 0 || isAlone())) {
-      Waiting next = waiting.remove();
-      creditBytes = Math.max(creditBytes, 0) - Math.min(next.bytes + REQUEST_BYTES, bytesPerS);
-      waitingBytes -= next.bytes;
-      unanswered++;
-      due.add(next.admit);
+    synchronized (this) {
+      fill();
+      while (!waiting.isEmpty() && (creditBytes > promisedBytes || isAlone())) {
+        due.add(admit(takeFirst()));
+      }
     }
-    return due;
+    due.forEach(Runnable::run);
   }
 
   private synchronized List<Runnable> takeOverdue() {
-    long longAgoMs = clockMs.getAsLong() - LONGEST_WAIT_MS;
-    List<Waiting> overdue = waiting.stream().filter(each -> each.sinceMs <= longAgoMs).toList();
-    waiting.removeIf(each -> each.sinceMs <= longAgoMs);
-    waitingBytes -= overdue.stream().mapToLong(Waiting::bytes).sum();
-    return overdue.stream().map(Waiting::refuse).toList();
+    List<Runnable> overdue = new ArrayList<>();
+    while (!waiting.isEmpty()
+        && clockMs.getAsLong() - waiting.element().sinceMs >= LONGEST_WAIT_MS) {
+      overdue.add(takeFirst().refuse);
+    }
+    return overdue;
+  }
+
+  private Waiting takeFirst() {
+    waitingBytes -= waiting.element().bytes;
+    return waiting.remove();
   }
 
   /** A lone publisher, such as one that exits, waits only after feeds have been late. */

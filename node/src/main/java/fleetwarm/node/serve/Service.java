@@ -10,6 +10,7 @@ import fleetwarm.node.replica.Standing;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.savings.Measurements;
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
@@ -34,7 +35,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The entry point for every request of a client. Any thread may call it. */
@@ -107,6 +107,7 @@ public final class Service {
   public void beat() {
     channels.beat();
     pacer.beat();
+    shop.replica().withStore(store -> pacer.noteStore(store.bytes(), 0));
     elections.beat(standing.get().isReady());
     if (standing.get().serves()) {
       warmUp.advance();
@@ -337,7 +338,7 @@ public final class Service {
           reply.answer(answer);
         };
     if (!hasCode(publish)) {
-      store(publish, reply.scope(), added -> {}, then);
+      store(publish, reply.scope(), 0, then);
       return;
     }
     long bytes =
@@ -346,37 +347,38 @@ public final class Service {
     Consumer<Answer> paced = then.andThen(answer -> pacer.answered());
     pacer.submit(
         bytes,
-        () -> store(publish, reply.scope(), added -> pacer.refund(bytes - added), paced),
+        () -> store(publish, reply.scope(), bytes, paced),
         () -> then.accept(new Refused(Reason.BUSY, "publishes come faster than feeds are sent")));
   }
 
-  /** {@code onAdded} gets the bytes by which the store has grown. */
-  private void store(
-      Request.Publish publish, Scope scope, LongConsumer onAdded, Consumer<Answer> then) {
+  private void store(Request.Publish publish, Scope scope, long pacedBytes, Consumer<Answer> then) {
     shop.replica()
         .withReplicaAndStore(
             publish.entries().size() > FEW_ENTRIES,
             (replica, store) -> {
-              Request.Publish stamped;
-              try {
-                claimSizes.check(publish, store);
-                stamped =
-                    Revocation.isAllOf(publish) ? publish : stamps.stamp(publish, scope, store);
-                NoteCheck.check(publish, store);
-              } catch (MalformedException e) {
-                then.accept(invalid(e));
-                return;
-              }
-              if (publish.entries().stream().allMatch(Note::isTiny)
-                  || !(replica.isRevokedForGood(publish.fingerprint())
-                      || revocations.has(publish.fingerprint()))) {
-                long before = store.bytes();
-                replica.publish(stamped, then);
-                onAdded.accept(store.bytes() - before);
-              } else {
-                then.accept(new Refused(Reason.INVALID, "the build is revoked"));
-              }
+              checkAndStore(publish, scope, replica, store, then);
+              pacer.noteStore(store.bytes(), pacedBytes);
             });
+  }
+
+  private void checkAndStore(
+      Request.Publish publish, Scope scope, Replica replica, Store store, Consumer<Answer> then) {
+    Request.Publish stamped;
+    try {
+      claimSizes.check(publish, store);
+      stamped = Revocation.isAllOf(publish) ? publish : stamps.stamp(publish, scope, store);
+      NoteCheck.check(publish, store);
+    } catch (MalformedException e) {
+      then.accept(invalid(e));
+      return;
+    }
+    if (publish.entries().stream().allMatch(Note::isTiny)
+        || !(replica.isRevokedForGood(publish.fingerprint())
+            || revocations.has(publish.fingerprint()))) {
+      replica.publish(stamped, then);
+    } else {
+      then.accept(new Refused(Reason.INVALID, "the build is revoked"));
+    }
   }
 
   private static Refused invalid(MalformedException e) {

@@ -5,16 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.node.replica.FeedLag;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PublishPacerTest {
   private static final int PARCEL_BYTES = 1 << 20;
 
   private long nowMs;
+  private long storedBytes;
   private final FeedLag lag = new FeedLag(() -> nowMs);
   private final PublishPacer pacer = new PublishPacer(lag, () -> nowMs);
   private final List<String> admitted = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
+
+  @BeforeEach
+  void startEmpty() {
+    pacer.noteStore(0, 0);
+  }
+
+  @Test
+  void submit_afterPullsHaveTakenTheCredit_waits() {
+    submit("first", PARCEL_BYTES);
+    storedBytes += 100L * PARCEL_BYTES;
+    pacer.noteStore(storedBytes, 0);
+    submit("second", PARCEL_BYTES);
+    assertThat(admitted).containsExactly("first");
+
+    for (int i = 0; i < 11; i++) {
+      beat();
+    }
+    assertThat(admitted).containsExactly("first", "second");
+  }
 
   @Test
   void submit_lonePublisherWhileNoFeedIsLate_neverWaits() {
@@ -30,9 +51,8 @@ class PublishPacerTest {
     submitParcels(20);
     admitted.clear();
     submit("small", 100);
-    beat();
 
-    assertThat(admitted).first().isEqualTo("small");
+    assertThat(admitted).containsExactly("small");
   }
 
   @Test
@@ -44,7 +64,7 @@ class PublishPacerTest {
     }
 
     assertThat(admitted.size() + refused.size()).isEqualTo(60);
-    assertThat(admitted).hasSizeBetween(10, 14);
+    assertThat(admitted).hasSizeBetween(5, 8);
   }
 
   @Test
@@ -78,7 +98,13 @@ class PublishPacerTest {
   }
 
   private void submit(String name, long bytes) {
-    pacer.submit(bytes, () -> admitted.add(name), () -> refused.add(name));
+    Runnable store =
+        () -> {
+          admitted.add(name);
+          storedBytes += bytes;
+          pacer.noteStore(storedBytes, bytes);
+        };
+    pacer.submit(bytes, store, () -> refused.add(name));
   }
 
   private void beat() {
