@@ -11,12 +11,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a {@link MethodProfile} to a method's own profile. It trusts nothing in it: it walks the profile's
- * real records, and takes for each only what fits that.
+ * Adds a {@link MethodProfile} to a method's own profile. It trusts nothing in it: it walks the
+ * profile's real records, and takes for each only what fits that.
  */
 final class Graft {
   /** C2 does not see a receiver that has less than one call in so many. */
-  private static final int RARE = 16;
+  static final int RARE = 16;
 
   private final MethodProfile old;
   private final VmClass holder;
@@ -108,9 +108,13 @@ final class Graft {
     return differs ? inherited | VmRecord.SEVERAL_TYPES : inherited;
   }
 
+  static boolean mayHaveInstances(Class<?> type) {
+    return type.isArray() || !Modifier.isAbstract(type.getModifiers());
+  }
+
   /** C2 looks the callee up in the receiver's tables without asking whether it can be there. */
   private boolean mayReceive(Class<?> type, @Nullable VmSite call) {
-    if (!type.isArray() && Modifier.isAbstract(type.getModifiers())) {
+    if (!mayHaveInstances(type)) {
       return false;
     }
     Class<?> declared = call == null ? Object.class : classOf(call);

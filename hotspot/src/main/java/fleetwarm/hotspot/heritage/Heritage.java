@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A seeder's profiles as they travel: a table of classes, and a {@link MethodProfile} for each method,
- * the hottest first. They stay encoded, and reading one can throw {@link MalformedException}.
+ * A seeder's profiles as they travel: a table of classes, and a {@link MethodProfile} for each
+ * method, the hottest first. The contexts follow, unless an earlier release wrote it. They stay
+ * encoded, and reading one can throw {@link MalformedException}.
  */
 final class Heritage {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int WITHOUT_CONTEXTS = 1;
 
   /** When the counts were made, and through how many seeders they have been handed on since. */
   record Age(long countedAtS, int releases) {
@@ -37,11 +39,13 @@ final class Heritage {
   private final byte[] bytes;
   private final Name[] classes;
   private final int[] starts;
+  private final int contextsStart;
 
   Heritage(byte[] bytes) {
     this.bytes = bytes;
     ByteReader in = new ByteReader(bytes);
-    if (in.u8() != VERSION) {
+    int version = in.u8();
+    if (version != VERSION && version != WITHOUT_CONTEXTS) {
       throw new MalformedException("these profiles are of a later release");
     }
     age = new Age(in.unsigned(), in.below(Integer.MAX_VALUE));
@@ -57,12 +61,20 @@ final class Heritage {
     for (int i = 0; i < starts.length; i++) {
       starts[i] = in.skip(in.count());
     }
-    in.expectEnd();
+    contextsStart = bytes.length - in.remaining();
+    if (version == WITHOUT_CONTEXTS) {
+      in.expectEnd();
+    }
   }
 
   /** Takes each method's {@link MethodProfile#encode}. */
   static byte[] encode(
-      Age age, List<Name> classes, List<Hidden> hidden, int hot, List<byte[]> methods) {
+      Age age,
+      List<Name> classes,
+      List<Hidden> hidden,
+      int hot,
+      List<byte[]> methods,
+      List<ContextProfile> contexts) {
     ByteWriter out = new ByteWriter().u8(VERSION).unsigned(age.countedAtS).unsigned(age.releases);
     out.unsigned(classes.size());
     for (Name name : classes) {
@@ -76,6 +88,7 @@ final class Heritage {
     for (byte[] method : methods) {
       out.bytes(method);
     }
+    ContextProfile.write(out, contexts);
     return out.toByteArray();
   }
 
@@ -103,6 +116,16 @@ final class Heritage {
 
   MethodProfile profile(int method) {
     return MethodProfile.decode(reader(method), classes.length, starts.length);
+  }
+
+  List<ContextProfile> contexts() {
+    if (bytes[0] == WITHOUT_CONTEXTS) {
+      return List.of();
+    }
+    ByteReader in = new ByteReader(bytes, contextsStart, bytes.length - contextsStart);
+    List<ContextProfile> contexts = ContextProfile.readAll(in, classes.length, starts.length);
+    in.expectEnd();
+    return contexts;
   }
 
   private ByteReader reader(int method) {

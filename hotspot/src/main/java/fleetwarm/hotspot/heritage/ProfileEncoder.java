@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.heritage;
 
 import fleetwarm.hotspot.capture.Capturer;
+import fleetwarm.hotspot.contexts.Context;
+import fleetwarm.hotspot.contexts.Contexts;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.names.ArrayOf;
 import fleetwarm.hotspot.names.Name;
@@ -29,6 +31,7 @@ final class ProfileEncoder {
   private final List<Name> names = new ArrayList<>();
   private final List<Heritage.Hidden> hidden = new ArrayList<>();
   private final List<byte[]> methods = new ArrayList<>();
+  private final List<ContextProfile> contexts = new ArrayList<>();
 
   ProfileEncoder(Class<?>[] all, Capturer capturer) {
     this.capturer = capturer;
@@ -71,8 +74,41 @@ final class ProfileEncoder {
     }
   }
 
+  /** Adds those that C2 trusts, and whose methods all have a number here, by their addresses. */
+  void addContexts(LongMap<Integer> methodNumbers) {
+    LongMap<Integer> written = new LongMap<>();
+    written.put(0, ContextProfile.ROOT);
+    for (Context context : Contexts.all()) {
+      Integer parent = written.get(context.parent());
+      Integer method = methodNumbers.get(context.method());
+      if (parent != null && method != null && context.isTrusted()) {
+        written.put(context.address, contexts.size());
+        contexts.add(profileOf(context, parent, method));
+      }
+    }
+  }
+
+  private ContextProfile profileOf(Context context, int parent, int method) {
+    long calls = context.calls();
+    long scale = 1 + calls / VmProfile.MOST_COUNTED;
+    long others = calls;
+    int[] receivers = new int[2 * Context.ROWS];
+    int size = 0;
+    for (int row = 0; row < Context.ROWS; row++) {
+      long count = Math.min(context.count(row), others);
+      int type = count * Graft.RARE < calls ? UNNAMED : numberOf(context.receiver(row));
+      if (type != UNNAMED) {
+        receivers[size++] = type;
+        receivers[size++] = (int) (count / scale);
+        others -= count;
+      }
+    }
+    return new ContextProfile(
+        parent, method, context.bci(), (int) (others / scale), Arrays.copyOf(receivers, size));
+  }
+
   byte[] seal(Heritage.Age age, int hot) {
-    return Heritage.encode(age, names, hidden, hot, methods);
+    return Heritage.encode(age, names, hidden, hot, methods, contexts);
   }
 
   private List<Site> sitesOf(VmRecord record) {

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class ProfileMatcher {
 
   private final boolean takesCounts;
   private final long[] ids;
+  private final ContextGraft contexts;
   private final LongMap<Integer> numbers = new LongMap<>();
   private final BitSet ready = new BitSet();
   private final BitSet ripe = new BitSet();
@@ -45,6 +47,7 @@ final class ProfileMatcher {
     this.heritage = heritage;
     this.takesCounts = takesCounts;
     ids = new long[heritage.methods()];
+    contexts = new ContextGraft(takesCounts ? heritage.contexts() : List.of());
   }
 
   /**
@@ -74,6 +77,7 @@ final class ProfileMatcher {
     for (int i = ready.nextClearBit(0); i < ids.length; i = ready.nextClearBit(i + 1)) {
       examine(i, classes, vm, isOver);
     }
+    contexts.look(this, classes, vm);
   }
 
   /** Whether code for it would be made from the thin profile of a new or changed method. */
@@ -131,6 +135,11 @@ final class ProfileMatcher {
 
   private @Nullable VmMethod method(int number, Vm vm) {
     return ids[number] == 0 ? null : vm.methodWith(ids[number]);
+  }
+
+  /** Null also if its bytecode has changed. */
+  @Nullable VmMethod unchanged(int number, Vm vm) {
+    return anew.get(number) ? null : method(number, vm);
   }
 
   /** Tells whether a ready method has had twice the calls after which it would wait no more. */

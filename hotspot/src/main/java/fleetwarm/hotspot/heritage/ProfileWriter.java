@@ -177,7 +177,8 @@ public final class ProfileWriter {
     return sorted;
   }
 
-  private byte[] write(List<VmMethod> methods, @Nullable HeatMap map, ProfileEncoder encoder, Heritage.Age age) {
+  private byte[] write(
+      List<VmMethod> methods, @Nullable HeatMap map, ProfileEncoder encoder, Heritage.Age age) {
     LongMap<Integer> numbers = new LongMap<>();
     for (int i = 0; i < methods.size(); i++) {
       numbers.put(methods.get(i).address, i);
@@ -203,6 +204,7 @@ public final class ProfileWriter {
       int bytes = own > 0 ? own : Marks.get(method, Marks.CODE_BYTES);
       encoder.add(method, inHotCode.get(i) ? 0 : bytes, new int[0]);
     }
+    encoder.addContexts(numbers);
     return encoder.seal(age, hot);
   }
 

@@ -18,7 +18,7 @@ import java.util.List;
 record Site(int bci, int sightings, int trap, int[] counts, int[] receivers, int[] types) {
   static final int FLAG_BITS = 2;
 
-  private static final int MOST_BCIS = 1 << 16;
+  static final int MOST_BCIS = 1 << 16;
   private static final int[] NONE = {};
 
   // What follows the offset: these flags, and above them the number of counts.

@@ -23,7 +23,28 @@ public final class Discards {
   /** The level of C1's code that collects no profile, and that the VM leaves alone. */
   private static final int PLAIN_LEVEL = 1;
 
+  private static final int COUNTING_LEVEL = 2;
+  private static final int PROFILING_LEVEL = 3;
+
   private Discards() {}
+
+  /**
+   * Leaves C1's code that profiles in use, but has the VM take it for code that only counts. So the
+   * VM replaces it once its method has had another thousand calls.
+   */
+  public static void outdateProfilingCode() {
+    Procedure p = new Procedure();
+    Label keep = p.label();
+    Word code = p.argument(1);
+    p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(PROFILING_LEVEL), keep);
+    p.jumpIf(p.withSign(p.load(code, Header.ENTRY_BCI, 4)), Test.UNEQUAL, Word.of(-1), keep);
+    p.store(code, Header.LEVEL, Word.of(COUNTING_LEVEL), 1);
+    p.mark(keep);
+    p.give(Word.ZERO);
+    VmProcedure vm = new VmProcedure();
+    Reliances.visitAllCode(vm.code, vm.code.buffer(Long.BYTES), p.finish());
+    Native.run(vm.finish(), null, null, 0, 0);
+  }
 
   /** Discards a method's code if it is of C2's level, and its number is at most this. */
   public static void discard(VmMethod method, int compileId) {

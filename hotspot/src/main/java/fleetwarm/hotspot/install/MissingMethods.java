@@ -13,7 +13,6 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.VmEncodings;
-import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmSymbol;
 
 /**
@@ -39,7 +38,7 @@ final class MissingMethods {
         Libjvm.symbol(Unexported.LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR),
         p.add(p.argument(0), Unpublished.CALL_RESOLVED_METHOD),
         none,
-        classOf(p, p.load(p.argument(1), 0)),
+        VmEncodings.classOf(p, p.load(p.argument(1), 0)),
         p.argument(5));
     p.give(Word.ZERO);
     return p.finish();
@@ -79,12 +78,5 @@ final class MissingMethods {
     p.mark(usual);
     p.give(Word.ZERO);
     p.mark(missing);
-  }
-
-  private static Word classOf(Procedure p, Word object) {
-    long at = VmTables.offset("oopDesc::_metadata._klass");
-    return VmFlags.isOn("UseCompressedClassPointers")
-        ? p.add(p.shift(p.load(object, at, 4), VmEncodings.CLASS_SHIFT), VmEncodings.CLASS_BASE)
-        : p.load(object, at);
   }
 }

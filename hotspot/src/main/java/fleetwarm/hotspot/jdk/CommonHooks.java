@@ -90,7 +90,7 @@ public class CommonHooks {
           + " _ZN7Compile14call_generator"
           + " <_ZN5Parse7do_callE";
   public static final String METHOD_SELECTION =
-      "_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb"
+      CommonSymbols.CI_METHOD_RESOLVE_INVOKE
           + " _ZN7Compile14call_generator"
           + " <_ZN5Parse7do_callE";
   public static final String NEW_ARRAY =
@@ -147,6 +147,14 @@ public class CommonHooks {
       "_ZN14LibraryCallKit18inline_string_copyEb" + " _ZN14LibraryCallKit13try_to_inlineE";
   public static final String ENCODING_OF_TEXT =
       "_ZN14LibraryCallKit21inline_encodeISOArrayEb" + " _ZN14LibraryCallKit13try_to_inlineE";
+
+  // For the package contexts.
+  public static final String DEAD_LOADERS =
+      "_ZN20ClassLoaderDataGraph12do_unloadingEv" + " _ZN16SystemDictionary12do_unloadingE";
+  public static final String VIRTUAL_CALL_OF_C1 =
+      "_ZN14MacroAssembler7ic_callEPhi" + " _ZN13LIR_Assembler7ic_callE";
+  public static final String WAY_OF_CALL =
+      "_ZN7Compile14call_generatorEP8ciMethodibP8JVMStatebfP7ciKlassb" + " _ZN5Parse7do_callE";
 
   // For the package vm.
   public static final String CLASS_DEFINITION =

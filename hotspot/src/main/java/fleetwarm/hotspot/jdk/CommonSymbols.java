@@ -11,6 +11,8 @@ public class CommonSymbols {
   public static final String ARRAYS_HASHCODE_NODE_VTABLE = "_ZTV19arrays_hashcodeNode";
   public static final String ARRAY_EQUALS_C_EVEX_NODE_VTABLE = "_ZTV22array_equalsC_evexNode";
   public static final String ARRAY_EQUALS_C_NODE_VTABLE = "_ZTV17array_equalsCNode";
+  public static final String ASSEMBLER_EMIT_DATA =
+      "_ZN9Assembler9emit_dataEiN9relocInfo9relocTypeEi";
   public static final String ASSEMBLER_LOCATE_NEXT_INSTRUCTION =
       "_ZN9Assembler23locate_next_instructionEPh";
   public static final String ASSEMBLER_LOCATE_OPERAND =
@@ -23,6 +25,8 @@ public class CommonSymbols {
   public static final String BYTECODES_JAVA_CODE = "_ZN9Bytecodes10_java_codeE";
   public static final String BYTECODES_LENGTHS = "_ZN9Bytecodes8_lengthsE";
   public static final String C2_COMPILER_VTABLE = "_ZTV10C2Compiler";
+  public static final String CALL_GENERATOR_FOR_PREDICTED_CALL =
+      "_ZN13CallGenerator18for_predicted_callEP7ciKlassPS_S2_f";
   public static final String CI_BYTECODE_STREAM_HAS_APPENDIX =
       "_ZN16ciBytecodeStream12has_appendixEv";
   public static final String CI_ENV_CLASS_KLASS = "_ZN5ciEnv12_Class_klassE";
@@ -37,10 +41,14 @@ public class CommonSymbols {
   public static final String CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI =
       "_ZN8ciMethod33get_declared_method_holder_at_bciEi";
   public static final String CI_METHOD_HAS_LOOPS = "_ZNK8ciMethod9has_loopsEv";
+  public static final String CI_METHOD_RESOLVE_INVOKE =
+      "_ZN8ciMethod14resolve_invokeEP7ciKlassS1_bb";
   public static final String CI_METHOD_VTABLE = "_ZTV8ciMethod";
   public static final String CI_OBJECT_CHECK_CONSTANT_VALUE_CACHE =
       "_ZN8ciObject26check_constant_value_cacheEi9BasicType";
   public static final String CI_OBJECT_FACTORY_GET = "_ZN15ciObjectFactory3getEP7oopDesc";
+  public static final String CI_OBJECT_FACTORY_GET_METADATA =
+      "_ZN15ciObjectFactory12get_metadataEP8Metadata";
   public static final String CI_OBJECT_FACTORY_SHARED_CI_METADATA =
       "_ZN15ciObjectFactory19_shared_ci_metadataE";
   public static final String CI_OBJECT_KLASS = "_ZN8ciObject5klassEv";
@@ -49,6 +57,7 @@ public class CommonSymbols {
   public static final String CLASS_CLASS_LOADER_OFFSET =
       "_ZN15java_lang_Class20_class_loader_offsetE";
   public static final String CLASS_LOADER_DATA_HOLDER = "_ZNK15ClassLoaderData6holderEv";
+  public static final String CLASS_LOADER_DATA_IS_ALIVE = "_ZNK15ClassLoaderData8is_aliveEv";
   public static final String CLASS_LOADER_DATA_IS_PLATFORM_CLASS_LOADER_DATA =
       "_ZNK15ClassLoaderData29is_platform_class_loader_dataEv";
   public static final String CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA =
@@ -207,6 +216,7 @@ public class CommonSymbols {
   public static final String JVM_MAX_MEMORY = "JVM_MaxMemory";
   public static final String JVM_STATE_BIND_MAP = "_ZN8JVMState8bind_mapEP13SafePointNode";
   public static final String JVM_TOTAL_MEMORY = "JVM_TotalMemory";
+  public static final String LATE_VIRTUAL_CALL_VTABLE = "_ZTV30LateInlineVirtualCallGenerator";
   public static final String LIBRARY_INTRINSIC_GENERATE =
       "_ZN16LibraryIntrinsic8generateEP8JVMState";
   public static final String LIBRARY_INTRINSIC_VTABLE = "_ZTV16LibraryIntrinsic";
@@ -277,6 +287,7 @@ public class CommonSymbols {
   public static final String PHASE_VALUES_MAKECON = "_ZN11PhaseValues7makeconEPK4Type";
   public static final String POSIX_SIGNALS_HOTSPOT_SIGMASK =
       "_ZN12PosixSignals15hotspot_sigmaskEP6Thread";
+  public static final String PREDICTED_CALL_VTABLE = "_ZTV22PredictedCallGenerator";
   public static final String PRESERVE_JVM_STATE_END = "_ZN16PreserveJVMStateD1Ev";
   public static final String PRESERVE_JVM_STATE_NEW = "_ZN16PreserveJVMStateC1EP8GraphKitb";
   public static final String PS_GENERATION_POOL_GET_MEMORY_USAGE =

@@ -179,6 +179,13 @@ public final class Procedure {
     return combine(0x29, one, other);
   }
 
+  public Word multiply(Word one, Word other) {
+    fetch(RAX, one);
+    fetch(RCX, other);
+    emit(0xC1AF0F48L, 4); // imul rax, rcx
+    return result(RAX);
+  }
+
   public Word or(Word one, Word other) {
     return combine(0x09, one, other);
   }

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.contexts.Contexts;
 import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.CpuTime;
@@ -42,6 +43,7 @@ final class Profiling implements AutoCloseable {
     metaspaceLimit = VmFlags.isGiven("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     Thresholds.profileFromTheFirstCall();
     Thresholds.trustReceivers();
+    Contexts.install();
     isOver = !thresholds.mayHold();
     phase = isOver ? Phase.SETTLED : Phase.OPENING;
   }
@@ -141,6 +143,7 @@ final class Profiling implements AutoCloseable {
   public void close() {
     thresholds.restore();
     fullProfiles.close();
+    Contexts.stopSampling();
     phase = Phase.SETTLED;
   }
 }

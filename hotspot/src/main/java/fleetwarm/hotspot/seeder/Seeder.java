@@ -3,6 +3,7 @@ package fleetwarm.hotspot.seeder;
 import fleetwarm.claims.Ledger;
 import fleetwarm.client.Estate;
 import fleetwarm.hotspot.claims.JvmClaims;
+import fleetwarm.hotspot.contexts.Contexts;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Survey;
@@ -377,6 +378,7 @@ public final class Seeder implements Role, Observer<World> {
   public void addStatistics(Map<String, Number> statistics) {
     reader.refusals.addTo(statistics);
     reader.heir.addStatistics(statistics);
+    Contexts.addStatistics(statistics);
     statistics.put("compiled_locally", reader.compiles.get());
     statistics.put("left_to_other_seeders", leftToOthers);
     statistics.put("capture_ms", reader.busyNs.get() / 1e6);

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 
@@ -14,6 +16,19 @@ public final class VmEncodings {
 
   public static long narrowClass(long klass) {
     return (klass - CLASS_BASE) >>> CLASS_SHIFT;
+  }
+
+  /** The address of an object's class. */
+  public static Word classOf(Procedure p, Word object) {
+    long at = VmTables.offset("oopDesc::_metadata._klass");
+    if (!VmFlags.isOn("UseCompressedClassPointers")) {
+      return p.load(object, at);
+    }
+    Word narrow =
+        VmFlags.isOn("UseCompactObjectHeaders")
+            ? p.shift(p.load(object, 0), -VmTables.constant("markWord::klass_shift"))
+            : p.load(object, at, 4);
+    return p.add(p.shift(narrow, CLASS_SHIFT), CLASS_BASE);
   }
 
   public static long cardTable() {

@@ -185,6 +185,7 @@ public final class Description {
     public static final int KIT_VALUES = 0x20;
     public static final int KIT_INTRINSIC = 0x58;
     public static final int INTRINSIC_METHOD = 0x8;
+    public static final int PREDICTED_CALL_IF_MISSED = 0x18;
     public static final int STATE_CALLER = 0x0;
     public static final int STATE_BCI = 0x24;
     public static final int STATE_METHOD = 0x30;
@@ -224,6 +225,7 @@ public final class Description {
     public static final int CI_CLASS_STATE = 0x40;
     public static final int CI_CLASS_IS_SHARED = 0x41;
     public static final int CI_CLASS_FIELDS = 0x70;
+    public static final int CI_METHOD_HOLDER = 0x28;
     public static final int CI_FIELD_ACCESS = 0x0;
     public static final int CI_FIELD_IS_STABLE = 0x4;
     public static final int CI_FIELD_HOLDER = 0x8;
@@ -385,7 +387,8 @@ public final class Description {
         "_ZN16SystemDictionary28find_instance_or_array_klassEP6ThreadP6Symbol6HandleS4_";
     public static final String TENURED_GENERATION_POOL_GET_MEMORY_USAGE =
         "_ZN14GenerationPool16get_memory_usageEv";
-    public static final String VM_PARALLEL_COLLECT_DOIT = "_ZN29VM_ParallelGCFailedAllocation4doitEv";
+    public static final String VM_PARALLEL_COLLECT_DOIT =
+        "_ZN29VM_ParallelGCFailedAllocation4doitEv";
     public static final String VM_PARALLEL_COLLECT_VTABLE = "_ZTV29VM_ParallelGCFailedAllocation";
 
     private Unexported() {}

@@ -46,9 +46,12 @@ public final class VmCode {
     return p.add(code, p.load(code, VmTables.offset("nmethod::_dependencies_offset"), 4));
   }
 
+  public static Word scopesOf(Procedure p, Word code) {
+    return p.load(code, VmTables.offset("CompiledMethod::_scopes_data_begin"));
+  }
+
   public static Word metadataBytesOf(Procedure p, Word code) {
-    return p.subtract(
-        p.load(code, VmTables.offset("CompiledMethod::_scopes_data_begin")), metadataOf(p, code));
+    return p.subtract(scopesOf(p, code), metadataOf(p, code));
   }
 
   /** Code that lists them bets on each, its own method too, and these bets come first. */

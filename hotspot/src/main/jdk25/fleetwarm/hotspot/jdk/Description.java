@@ -197,6 +197,7 @@ public final class Description {
     public static final int KIT_VALUES = 0x20;
     public static final int KIT_INTRINSIC = 0x58;
     public static final int INTRINSIC_METHOD = 0x8;
+    public static final int PREDICTED_CALL_IF_MISSED = 0x18;
     public static final int STATE_CALLER = 0x0;
     public static final int STATE_BCI = 0x24;
     public static final int STATE_METHOD = 0x30;
@@ -241,6 +242,7 @@ public final class Description {
     public static final int CI_CLASS_STATE = 0x38;
     public static final int CI_CLASS_IS_SHARED = 0x39;
     public static final int CI_CLASS_FIELDS = 0x68;
+    public static final int CI_METHOD_HOLDER = 0x28;
     public static final int CI_FIELD_ACCESS = 0x0;
     public static final int CI_FIELD_IS_STABLE = 0x2;
     public static final int CI_FIELD_HOLDER = 0x8;
@@ -410,7 +412,8 @@ public final class Description {
         "_ZN16SystemDictionary28find_instance_or_array_klassEP6ThreadP6Symbol6Handle";
     public static final String TENURED_GENERATION_POOL_GET_MEMORY_USAGE =
         "_ZN21TenuredGenerationPool16get_memory_usageEv";
-    public static final String VM_PARALLEL_COLLECT_DOIT = "_ZN31VM_ParallelCollectForAllocation4doitEv";
+    public static final String VM_PARALLEL_COLLECT_DOIT =
+        "_ZN31VM_ParallelCollectForAllocation4doitEv";
     public static final String VM_PARALLEL_COLLECT_VTABLE = "_ZTV31VM_ParallelCollectForAllocation";
 
     private Unexported() {}

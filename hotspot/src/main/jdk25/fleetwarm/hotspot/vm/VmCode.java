@@ -38,6 +38,11 @@ public final class VmCode {
     return p.add(p.load(code, Header.SCOPES), p.load(code, Header.SCOPE_DATA_OFFSET, 4));
   }
 
+  /** The address from which a {@code PcDesc} counts the place of its scope. */
+  public static Word scopesOf(Procedure p, Word code) {
+    return callsEndOf(p, code);
+  }
+
   /** The address of its table of classes and methods. */
   public static Word metadataOf(Procedure p, Word code) {
     return p.add(

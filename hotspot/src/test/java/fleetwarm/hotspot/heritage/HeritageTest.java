@@ -8,6 +8,7 @@ import fleetwarm.hotspot.Damage;
 import fleetwarm.hotspot.heritage.Heritage.Age;
 import fleetwarm.hotspot.heritage.Heritage.Hidden;
 import fleetwarm.hotspot.names.ClassName;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,13 +28,31 @@ class HeritageTest {
           new int[] {3, 1},
           List.of(CALL),
           List.of(HANDLER));
-  private static final byte[] BYTES =
-      Heritage.encode(
-          new Age(1_000, 2),
-          List.of(new ClassName("app", "Cart"), new ClassName("app", "Item")),
-          List.of(new Hidden(1, "RATE")),
-          1,
-          List.of(ADD.encode()));
+  private static final List<ContextProfile> CONTEXTS =
+      List.of(
+          new ContextProfile(ContextProfile.ROOT, 0, 7, 2, new int[] {1, 512, 0, 64}),
+          new ContextProfile(0, 0, 300, 0, new int[] {0, 64}));
+  private static final byte[] BYTES = encode(CONTEXTS);
+
+  private static byte[] encode(List<ContextProfile> contexts) {
+    return Heritage.encode(
+        new Age(1_000, 2),
+        List.of(new ClassName("app", "Cart"), new ClassName("app", "Item")),
+        List.of(new Hidden(1, "RATE")),
+        1,
+        List.of(ADD.encode()),
+        contexts);
+  }
+
+  @Test
+  void read_ofAReleaseWithoutContexts_hasNone() {
+    byte[] withTheirCount = encode(List.of());
+    withTheirCount[0] = 1; // The version.
+    Heritage read = new Heritage(Arrays.copyOf(withTheirCount, withTheirCount.length - 1));
+
+    assertThat(read.profile(0)).usingRecursiveComparison().isEqualTo(ADD);
+    assertThat(read.contexts()).isEmpty();
+  }
 
   @Test
   void encode_andRead_givesTheSame() {
@@ -42,6 +61,7 @@ class HeritageTest {
     assertThat(read.profile(0)).usingRecursiveComparison().isEqualTo(ADD);
     assertThat(read.name(1)).isEqualTo(new ClassName("app", "Item"));
     assertThat(read.hidden).containsExactly(new Hidden(1, "RATE"));
+    assertThat(read.contexts()).usingRecursiveComparison().isEqualTo(CONTEXTS);
     assertThat(read.age).isEqualTo(new Age(1_000, 2));
   }
 
@@ -59,6 +79,11 @@ class HeritageTest {
               assertThat(read.holder(inlined)).isLessThan(read.classes());
             }
             old.sites().forEach(site -> assertThat(site.total()).isNotNegative());
+          }
+          List<ContextProfile> contexts = read.contexts();
+          for (int i = 0; i < contexts.size(); i++) {
+            assertThat(contexts.get(i).parent()).isBetween(ContextProfile.ROOT, i - 1);
+            assertThat(contexts.get(i).method()).isLessThan(read.methods());
           }
         });
   }

@@ -29,7 +29,23 @@ public final class Lies {
     for (Heritage.Hidden field : truth.hidden) {
       hidden.add(new Heritage.Hidden(classNear(field.holder()), field.name()));
     }
-    return Heritage.encode(truth.age, classes, hidden, methods.size(), methods);
+    List<ContextProfile> contexts = truth.contexts().stream().map(this::of).toList();
+    return Heritage.encode(truth.age, classes, hidden, methods.size(), methods, contexts);
+  }
+
+  private ContextProfile of(ContextProfile real) {
+    int[] receivers = receiversNear(real.receivers(), truth.holder(real.method()));
+    return new ContextProfile(
+        real.parent(), real.method(), real.bci(), count(real.others()), receivers);
+  }
+
+  private int[] receiversNear(int[] real, int holder) {
+    int[] receivers = new int[2 * random.nextInt(random.nextInt(8) == 0 ? 12 : 3)];
+    for (int i = 0; i < receivers.length; i += 2) {
+      receivers[i] = classNear(real.length > i ? real[i] : holder);
+      receivers[i + 1] = count(1 << 20);
+    }
+    return receivers;
   }
 
   private MethodProfile of(MethodProfile real) {
@@ -53,11 +69,7 @@ public final class Lies {
 
   private Site of(Site real, int holder) {
     boolean fits = random.nextInt(16) > 0;
-    int[] receivers = new int[2 * random.nextInt(random.nextInt(8) == 0 ? 12 : 3)];
-    for (int i = 0; i < receivers.length; i += 2) {
-      receivers[i] = classNear(real.receivers().length > i ? real.receivers()[i] : holder);
-      receivers[i + 1] = count(1 << 20);
-    }
+    int[] receivers = receiversNear(real.receivers(), holder);
     return new Site(
         fits ? real.bci() : real.bci() + random.nextInt(4),
         random.nextInt(4),

@@ -34,6 +34,8 @@ class FuzzIT {
           .containsPattern(" [5-8]  twin_upgrades_met_in_cached_code")
           .containsPattern(" [5-8]  twin_crowds_met_in_cached_code")
           .containsPattern(" [5-8]  twin_latecomers_met_in_cached_code")
+          .containsPattern(" [5-8]  twin_helpers_met_in_cached_code")
+          .containsPattern(" [1-9]\\d*  calls_guessed")
           .contains("consumer_methods_met_in_cached_code", "cached_only_collections")
           .contains("cached_only_frames_met_compiled_in_virtual_threads")
           .doesNotContain("not_shared_address")

@@ -39,6 +39,7 @@ public final class Batch {
           "installed_from_cache",
           "lost",
           "refused_by_vm",
+          "calls_guessed",
           "profiles_inherited",
           "compiled_ahead");
 

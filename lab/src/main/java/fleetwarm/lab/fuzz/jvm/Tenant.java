@@ -2,6 +2,7 @@ package fleetwarm.lab.fuzz.jvm;
 
 import fleetwarm.lab.fuzz.generator.Crowd;
 import fleetwarm.lab.fuzz.generator.Generator;
+import fleetwarm.lab.fuzz.generator.Helpers;
 import fleetwarm.lab.fuzz.generator.Latecomers;
 import fleetwarm.lab.fuzz.generator.Upgrade;
 import fleetwarm.lab.fuzz.jvm.host.Host;
@@ -40,7 +41,8 @@ record Tenant(String name, Scenario scenario, Program program) {
         of(name, withOtherPieces(Generator.scenario(seed), seed)),
         of(name + "u", Upgrade.scenario(seed)),
         of(name + "t", Crowd.scenario(seed)),
-        of(name + "l", Latecomers.scenario(seed)));
+        of(name + "l", Latecomers.scenario(seed)),
+        of(name + "h", Helpers.scenario(seed)));
   }
 
   private static Scenario withOtherPieces(Scenario usual, long seed) {
@@ -55,6 +57,7 @@ record Tenant(String name, Scenario scenario, Program program) {
       case 'u' -> "upgrades";
       case 't' -> "crowds";
       case 'l' -> "latecomers";
+      case 'h' -> "helpers";
       default -> "services";
     };
   }

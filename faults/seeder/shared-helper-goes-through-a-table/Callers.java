@@ -1,0 +1,123 @@
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Over a dozen classes come to one helper, and each caller brings its own. A seeder also names the
+ * log of its compiles.
+ */
+public class Callers {
+  interface Shape {
+    int sides();
+  }
+
+  static class Triangle implements Shape {
+    public int sides() {
+      return 3;
+    }
+  }
+
+  static class Square implements Shape {
+    public int sides() {
+      return 4;
+    }
+  }
+
+  static class Stranger implements Shape {
+    public int sides() {
+      return 50;
+    }
+  }
+
+  static Shape[] others = {
+    () -> 5, () -> 6, () -> 7, () -> 8, () -> 9, () -> 10, () -> 11, () -> 12, () -> 13
+  };
+  static Shape triangle = new Triangle();
+  static Shape square = new Square();
+  static Shape nameless;
+  static Shape passing;
+  static long sum;
+
+  static int sides(Shape shape) {
+    return shape.sides();
+  }
+
+  static int ofTriangle(Shape shape) {
+    return 1 + sides(shape);
+  }
+
+  static int ofSquare(Shape shape) {
+    return 2 + sides(shape);
+  }
+
+  static int ofNameless(Shape shape) {
+    return 3 + sides(shape);
+  }
+
+  static int ofPassing(Shape shape) {
+    return 4 + sides(shape);
+  }
+
+  static void round() {
+    for (Shape other : others) sum += sides(other);
+    sum += ofTriangle(triangle) + ofSquare(square) + ofNameless(nameless) + ofPassing(passing);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    boolean seeds = arguments.length > 0;
+    if (seeds) await(arguments[0], "Probe$Subject");
+    nameless = hidden();
+    passing = hidden();
+    run(seeds ? 300 : 3);
+    if (seeds) await(arguments[0], "(3) Callers.round(");
+    run(seeds ? 700 : 3);
+
+    WeakReference<Class<?>> type = new WeakReference<>(passing.getClass());
+    passing = square;
+    for (int i = 0; i < 300 && !type.refersTo(null); i++) {
+      System.gc();
+      Thread.sleep(100);
+    }
+    System.out.println(
+        type.refersTo(null) ? "the passing class is unloaded" : "the passing class is kept");
+    if (seeds) {
+      for (int i = 0; i < 20_000; i++) {
+        round();
+        sum += ofTriangle(triangle);
+      }
+    }
+    System.in.read();
+    System.out.println(
+        sum
+            + " "
+            + ofTriangle(triangle)
+            + " "
+            + ofTriangle(new Stranger())
+            + " "
+            + ofTriangle(square));
+  }
+
+  static void run(int rounds) {
+    for (int i = 0; i < rounds; i++) round();
+  }
+
+  static Shape hidden() throws Exception {
+    try (InputStream in = Callers.class.getResourceAsStream("Passing.class")) {
+      Class<?> type =
+          MethodHandles.lookup().defineHiddenClass(in.readAllBytes(), true).lookupClass();
+      return (Shape) type.getDeclaredConstructor().newInstance();
+    }
+  }
+
+  static void await(String log, String text) throws Exception {
+    while (!Files.readString(Path.of(log)).contains(text)) Thread.sleep(50);
+  }
+}
+
+class Passing implements Callers.Shape {
+  public int sides() {
+    return 20;
+  }
+}

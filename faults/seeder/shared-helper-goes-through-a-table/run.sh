@@ -1,0 +1,27 @@
+#!/bin/sh
+# A helper gets many classes, but one from each caller. The callers' shared code calls through a table all the same.
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+compile classes "$here/Callers.java"
+seed -Xlog:nmethod+install:file=compiles.log:none:filecount=0 -cp classes Callers compiles.log
+
+# inlined CALLER: the classes whose method is in the caller's entry.
+inlined() {
+  if has_entry "Callers.$1"; then
+    echo "$1: $(grep -oE '(Triangle|Square|Passing)[^ ]*\.sides' entry.txt | sort -u | xargs)"
+  else
+    echo "$1 has no entry"
+  fi
+}
+printf '%s\n' 'the passing class is unloaded' 'ofTriangle: Triangle.sides' 'ofSquare: Square.sides' 'ofNameless: ' 'ofPassing: Square.sides' >expected
+{
+  grep 'passing class' seeder.out
+  for caller in ofTriangle ofSquare ofNameless ofPassing; do inlined $caller; done
+} >got
+compare "what the seeder has inlined"
+
+plain -cp classes Callers
+warm Callers.ofTriangle -cp classes Callers
+grep -q '"lost": 0' instance.json || echo "a wrong guess has dropped code" >>got
+compare "receivers that the seeder never saw there"
+finish
