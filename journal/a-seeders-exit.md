@@ -15,12 +15,23 @@ Plain `java` also stops all threads for good, at its last safepoint. That is saf
 
 Our own threads still need collections. So the loop that lets threads out of critical regions allocates nothing.
 
+## One step, prepared early
+
+The service works on until the last thread stands, and each step before that can wait for a safepoint. So [all slow steps are done at the seeder's start](bugs/busy-daemons-stop-one-by-one.md), and one handshake stops all threads.
+
+| Design | Verdict |
+| --- | --- |
+| Start the JDK's `StackWalker` early, for the status | It reads a setting once, and would leave method handles in the seeder that no instance has. Not built. |
+| Suspend first, and find the status afterwards | The deadline needs the status, and without it a suspended thread's lock could hang the exit. Not built. |
+| A closure of our own that each thread runs, with no waiting | HotSpot gives a monitor back only for a thread that it knows as suspended. Others would stop with the lock that they had waited for. Not built. |
+| Hold the `Cleaner`'s lock during the handshake | A virtual thread that is next in line would never take it, and our threads would not be woken. Not built. |
+
 ## What is left to the deadline
 
 Whatever else hangs is ended by `ExitDeadline`, a bare thread that calls `_exit`. The exit's hook puts it off by 10 s while it runs, and the halt gets 60 s. An archive of classes or a library's `atexit` that takes longer is cut short.
 
 It needs the status. That of `System.exit` is on the stack. After `main` it is in a register of the `java` command, which takes it from whether `main` threw. The first guess was the count of uncaught exceptions, but that does not say which thread died. `MainThread` sees the exception as the command detaches the thread.
 
-If the status is unknown, or the heap is too full to begin, the seeder waits no longer than any instance, and its last entries are lost. Before, the service ran on for minutes.
+If the status is unknown, or the heap is too full for the deadline, the seeder waits no longer than any instance, and its last entries are lost. Before, the service ran on for minutes.
 
 The deadline starts only after the service's hooks and the agents' last events, which plain `java` waits for without limit too.

@@ -2,22 +2,15 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.seeder.Ending;
+import fleetwarm.hotspot.vm.ExitCall;
 import fleetwarm.hotspot.vm.MainThread;
-import fleetwarm.hotspot.wire.Wire;
-import java.lang.StackWalker.StackFrame;
-import java.lang.reflect.Method;
-import java.util.Iterator;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A seeder's shutdown hook, which also learns the exit status. The JDK tells no hook of it, but the
  * thread that starts the hooks has it on its stack.
  */
-final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit> {
-  private static final String LIVE_FRAME = "java.lang.LiveStackFrame";
-
+final class ExitHook extends Thread {
   private static final long LONGEST_MS = 660_000;
   private static final long SIGNAL_CHECK_MS = 5_000;
 
@@ -28,11 +21,7 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
   private static final int SILENT_SECONDS = 10;
 
   private final Instance instance;
-  private Exit exit = Exit.OTHER;
-
-  /** The argument of {@code System.exit}. */
-  private @Nullable Long status;
-
+  private long status = ExitCall.UNKNOWN;
   private volatile @Nullable ExitDeadline deadline;
   private volatile boolean hurries;
   private long lastMs = LONGEST_MS;
@@ -51,7 +40,10 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
 
   /** Only on such a hook's own thread. */
   static Exit exit() {
-    return ((ExitHook) currentThread()).exit;
+    long status = ((ExitHook) currentThread()).status;
+    return status == ExitCall.AFTER_MAIN
+        ? Exit.AFTER_MAIN
+        : status == 0 ? Exit.WITH_ZERO : Exit.OTHER;
   }
 
   /** Whether a seeder may work on. That thread must ask often, or the deadline comes. */
@@ -81,12 +73,12 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
   }
 
   boolean knowsStatus() {
-    return status != null || exit == Exit.AFTER_MAIN;
+    return status != ExitCall.UNKNOWN;
   }
 
   ExitDeadline prepareDeadline() {
-    if (status != null) {
-      return new ExitDeadline(status.intValue());
+    if (status != ExitCall.AFTER_MAIN) {
+      return new ExitDeadline((int) status);
     }
     return new ExitDeadline(
         MainThread.hasEndedWithoutException() && new Ending().hasMainBegun() ? 0 : 1);
@@ -101,43 +93,11 @@ final class ExitHook extends Thread implements Function<Stream<StackFrame>, Exit
   public void start() {
     try {
       if (instance.seeds()) {
-        Wire.open("java.lang");
-        exit = ((StackWalker) method(LIVE_FRAME, "getStackWalker").invoke(null)).walk(this);
+        status = ExitCall.status();
       }
     } catch (Throwable unknown) {
-      // As with a full heap. Were it thrown, the service's own hooks might not run.
+      // As in an unknown JVM. Were it thrown, the service's own hooks might not run.
     }
     super.start();
-  }
-
-  @Override
-  public Exit apply(Stream<StackFrame> stack) {
-    for (Iterator<StackFrame> frames = stack.iterator(); frames.hasNext(); ) {
-      StackFrame frame = frames.next();
-      String method =
-          frame.getClassName().equals("java.lang.Shutdown") ? frame.getMethodName() : "";
-      if (method.equals("shutdown")) {
-        return Exit.AFTER_MAIN;
-      } else if (method.equals("exit")) {
-        status = firstLocal(frame);
-        return status != null && status.intValue() == 0 ? Exit.WITH_ZERO : Exit.OTHER;
-      }
-    }
-    return Exit.OTHER;
-  }
-
-  private static @Nullable Long firstLocal(StackFrame frame) {
-    try {
-      Object[] locals = (Object[]) method(LIVE_FRAME, "getLocals").invoke(frame);
-      return (Long) method(LIVE_FRAME + "$PrimitiveSlot", "longValue").invoke(locals[0]);
-    } catch (ReflectiveOperationException unknown) {
-      return null;
-    }
-  }
-
-  private static Method method(String type, String name) throws ReflectiveOperationException {
-    Method method = Class.forName(type).getMethod(name);
-    method.setAccessible(true);
-    return method;
   }
 }

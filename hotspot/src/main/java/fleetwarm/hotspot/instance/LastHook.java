@@ -1,6 +1,9 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Agents;
+import fleetwarm.hotspot.vm.ExitCall;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits for a seeder's {@link ExitHook} after all other hooks, where plain java halts. That can
@@ -16,6 +19,8 @@ final class LastHook extends Thread {
 
   private static final String SHUTDOWN = "java.lang.Shutdown";
 
+  private static @Nullable Standstill prepared;
+
   private final OwnThreads own;
   private final Instance instance;
   private final ExitHook exit;
@@ -27,6 +32,20 @@ final class LastHook extends Thread {
     this.instance = instance;
     this.exit = exit;
     this.gate = gate;
+  }
+
+  /**
+   * Does the slow steps of the exit, unless they are done. A seeder calls it as it starts, since
+   * the service works on for as long as they take at the exit.
+   */
+  static synchronized Standstill prepare(OwnThreads own) {
+    if (prepared == null) {
+      Raw.UNSAFE.ensureClassInitialized(ExitCall.class);
+      Raw.UNSAFE.ensureClassInitialized(ExitDeadline.class);
+      Raw.UNSAFE.ensureClassInitialized(Agents.class);
+      prepared = new Standstill(own);
+    }
+    return prepared;
   }
 
   @Override
@@ -79,7 +98,7 @@ final class LastHook extends Thread {
   }
 
   private void waitAlone() {
-    Standstill standstill = new Standstill(own);
+    Standstill standstill = prepare(own);
     // As in a halt, no other thread can now change the status, or be stopped with this lock.
     synchronized (JdkFields.readStatic(SHUTDOWN, "haltLock")) {
       // All that is slow comes first, as the service may call an agent until it stands still.

@@ -56,6 +56,7 @@ final class Work implements Monitor.Source {
   }
 
   private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
+    LastHook.prepare(instance.threads);
     Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
     transport.tell(division);
     return new Seeder(setup(instance, options, build, division, standing), wiring);

@@ -144,6 +144,8 @@ public class CommonSymbols {
       "_ZN15G1CollectedHeap12mem_allocateEm*";
   public static final String G1_COLLECTED_HEAP_REGISTER_NMETHOD =
       "_ZN15G1CollectedHeap16register_nmethodEP7nmethod";
+  public static final String G1_COLLECTED_HEAP_UNPIN_OBJECT =
+      "_ZN15G1CollectedHeap12unpin_objectEP10JavaThreadP7oopDesc";
   public static final String G1_COLLECTED_HEAP_VTABLE = "_ZTV15G1CollectedHeap";
   public static final String G1_OLD_GEN_POOL_GET_MEMORY_USAGE =
       "_ZN12G1OldGenPool16get_memory_usageEv";
@@ -165,6 +167,8 @@ public class CommonSymbols {
   public static final String HANDSHAKE_CLOSURE_IS_SUSPEND = "_ZN16HandshakeClosure10is_suspendEv";
   public static final String HANDSHAKE_EXECUTE =
       "_ZN9Handshake7executeEP21AsyncHandshakeClosureP10JavaThread";
+  public static final String HANDSHAKE_EXECUTE_FOR_ALL =
+      "_ZN9Handshake7executeEP16HandshakeClosure";
   public static final String IMM_U8_OPER_CONSTANT = "_ZNK9immU8Oper8constantEv";
   public static final String INLINE_MATCHER_MATCH = "_ZN13InlineMatcher5matchERK12methodHandlei";
   public static final String INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD =
@@ -176,6 +180,9 @@ public class CommonSymbols {
       "_ZN13InstanceKlass10link_classEP10JavaThread";
   public static final String INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS =
       "_ZN19InstanceMirrorKlass24_offset_of_static_fieldsE";
+  public static final String INTERPRETED_VFRAME_LOCALS = "_ZNK17interpretedVFrame6localsEv";
+  public static final String INTERPRETED_VFRAME_METHOD = "_ZNK17interpretedVFrame6methodEv";
+  public static final String INTERPRETED_VFRAME_VTABLE = "_ZTV17interpretedVFrame";
   public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
       "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
   public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
@@ -196,6 +203,8 @@ public class CommonSymbols {
       "_ZN27JvmtiClassFileReconstituter23write_class_file_formatEv";
   public static final String JVMTI_CONSTANT_POOL_RECONSTITUTER_NEW =
       "_ZN30JvmtiConstantPoolReconstituterC1EP13InstanceKlass";
+  public static final String JVMTI_ENV_BASE_FRAME_AT_DEPTH =
+      "_ZN12JvmtiEnvBase24jvf_for_thread_and_depthEP10JavaThreadi";
   public static final String JVMTI_ENV_BASE_HEAD_ENVIRONMENT =
       "_ZN12JvmtiEnvBase17_head_environmentE";
   public static final String JVMTI_EXPORT_CAN_ACCESS_LOCAL_VARIABLES =
@@ -309,6 +318,7 @@ public class CommonSymbols {
       "_ZN13SharedRuntime33_polling_page_return_handler_blobE";
   public static final String SHARED_RUNTIME_WIDE_SAFEPOINT_HANDLER_BLOB =
       "_ZN13SharedRuntime44_polling_page_vectors_safepoint_handler_blobE";
+  public static final String STACK_VALUE_COLLECTION_INT_AT = "_ZNK20StackValueCollection6int_atEi";
   public static final String STACK_WATERMARK_SET_START_PROCESSING =
       "_ZN17StackWatermarkSet16start_processingEP10JavaThread18StackWatermarkKind";
   public static final String STRING_AS_SYMBOL_OR_NULL =
@@ -325,6 +335,9 @@ public class CommonSymbols {
       "_ZN12StubRoutines20_ghash_processBlocksE";
   public static final String STUB_ROUTINES_SHA256_IMPL_COMPRESS_MB =
       "_ZN12StubRoutines22_sha256_implCompressMBE";
+  public static final String SUSPEND_THREAD_HANDSHAKE_DO_THREAD =
+      "_ZN22SuspendThreadHandshake9do_threadEP6Thread";
+  public static final String SUSPEND_THREAD_HANDSHAKE_VTABLE = "_ZTV22SuspendThreadHandshake";
   public static final String SYMBOL_DECREMENT_REFCOUNT = "_ZN6Symbol18decrement_refcountEv";
   public static final String SYMBOL_TABLE_LOOKUP_ONLY = "_ZN11SymbolTable11lookup_onlyEPKciRj";
   public static final String SYMBOL_TABLE_NEW_SYMBOL = "_ZN11SymbolTable10new_symbolEPKci";
@@ -335,11 +348,11 @@ public class CommonSymbols {
       "_ZN16SystemDictionary28find_method_handle_intrinsicE13vmIntrinsicIDP6SymbolP10JavaThread";
   public static final String SYSTEM_DICTIONARY_METHODS_DO =
       "_ZN16SystemDictionary10methods_doEPFvP6MethodE";
-  public static final String THREADS_LIST_HANDLE_CV_INTERNAL_THREAD_TO_JAVA_THREAD =
-      "_ZN17ThreadsListHandle32cv_internal_thread_to_JavaThreadEP8_jobjectPP10JavaThreadPP7oopDesc";
   public static final String THREADS_LIST_HANDLE_END = "_ZN17ThreadsListHandleD1Ev";
   public static final String THREADS_LIST_HANDLE_NEW = "_ZN17ThreadsListHandleC1EP6Thread";
   public static final String THREADS_LOCK = "Threads_lock";
+  public static final String THREAD_GET_THREAD_STATUS =
+      "_ZN16java_lang_Thread17get_thread_statusEP7oopDesc";
   public static final String THREAD_LOCAL_STORAGE_THREAD = "_ZN18ThreadLocalStorage6threadEv";
   public static final String THREAD_THREAD_GROUP = "_ZN16java_lang_Thread11threadGroupEP7oopDesc";
   public static final String TYPE_ARY_PTR_BODIES = "_ZN10TypeAryPtr16_array_body_typeE";
@@ -365,6 +378,7 @@ public class CommonSymbols {
   public static final String UNSAFE_OBJECT_FIELD_OFFSET0 = "Unsafe_ObjectFieldOffset0";
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
   public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
+  public static final String VFRAME_JAVA_SENDER = "_ZNK6vframe11java_senderEv";
   public static final String VM_EXIT_VM_EXITED = "_ZN7VM_Exit10_vm_exitedE";
   public static final String VM_G1_COLLECT_DOIT = "_ZN25VM_G1CollectForAllocation4doitEv";
   public static final String VM_G1_COLLECT_VTABLE = "_ZTV25VM_G1CollectForAllocation";

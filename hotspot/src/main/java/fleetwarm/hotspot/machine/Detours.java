@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.machine;
 
+import fleetwarm.hotspot.jdk.Description.Unexported;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -74,6 +75,12 @@ public final class Detours {
       }
     }
     throw new UnsupportedJvm("its " + table + " is not built as expected");
+  }
+
+  /** The address of the slot in which the running collector has its own form of G1's function. */
+  public static long slotOfHeap(String ofG1) {
+    long table = Raw.word(Raw.word(Libjvm.symbol(Unexported.UNIVERSE_COLLECTED_HEAP)));
+    return table + slotOf(Unexported.G1_COLLECTED_HEAP_VTABLE, ofG1);
   }
 
   /** Sets the access to the pages around some bytes. */

@@ -61,14 +61,12 @@ public final class Holds {
     if (areAwaited) {
       return;
     }
-    long table = Raw.word(Raw.word(Libjvm.symbol(Unexported.UNIVERSE_COLLECTED_HEAP)));
     String[] allocators = {
       Unexported.G1_COLLECTED_HEAP_MEM_ALLOCATE,
       Unexported.COLLECTED_HEAP_SATISFY_FAILED_METADATA_ALLOCATION
     };
     for (String allocator : allocators) {
-      // Every collector has its own where G1 has these.
-      long slot = table + Detours.slotOf(Unexported.G1_COLLECTED_HEAP_VTABLE, allocator);
+      long slot = Detours.slotOfHeap(allocator);
       Detours.override(slot, retrying(Raw.word(slot)));
     }
     areAwaited = true;

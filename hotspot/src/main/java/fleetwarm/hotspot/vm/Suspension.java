@@ -11,143 +11,188 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import org.jspecify.annotations.Nullable;
 
-/** Stops a thread for good, as a debugger would. One in native code stops when it comes back. */
+/**
+ * Stops the service's threads for good, as a debugger would, but all in one operation of the VM, as
+ * plain java's exit does. One in native code stops when it comes back. It spares the threads of the
+ * VM and of native agents, but for that which calls the service's listeners.
+ *
+ * <p>A thread in a critical region of JNI would hold up collections. It runs on, and stops itself
+ * as it leaves the region.
+ */
 public final class Suspension {
   /** More than a {@code ThreadsListHandle} takes. */
   public static final int LIST_BYTES = Unpublished.HANDLE_OF_LIST_BYTES;
 
+  /** What {@link #look} finds: a thread of the service's ran until now, or still runs. */
+  public static final int RAN = 1;
+
+  /** A thread of ours waits for a monitor. */
+  public static final int BLOCKED = 2;
+
   /** {@code mov eax, [rsi + OFFSET]}, but for the offset. */
   private static final int LOAD_FIELD = 0x868B;
 
-  /** Some tens of milliseconds. */
-  private static final int MOST_SPINS = 10_000_000;
+  /** JVMTI's state of a thread that is alive, and blocked on entering a monitor. */
+  private static final int AT_MONITOR = 0x401;
 
-  /** In place of an index. */
-  private static final int COUNT = -1;
+  /** A closure has its table, its name, and then a word with its argument and result. */
+  private static final int CLOSURE_FIELDS = 2 * Long.BYTES;
 
-  private static final long LIST = list();
-  private static final long SUSPEND = suspend();
+  /** The thread that looks, which is 0 until the first look. */
+  private final Word looker = Word.of(Raw.allocate(Long.BYTES));
 
-  private Suspension() {}
-
-  /**
-   * Returns whether it ran until this call. It spares the caller's own carrier, and the threads of
-   * the VM and of native agents, but for that which calls the service's listeners. One in a
-   * critical region of JNI would hold up collections, so it runs until it is caught outside, which
-   * may take more calls. So does one that holds the given lock.
-   */
-  public static boolean suspend(Thread thread, Object lock) {
-    return Native.run(SUSPEND, thread, lock, 0, 0) != 0;
-  }
+  private final Word findings = Word.of(Raw.allocate(Long.BYTES));
+  private final int regions = criticalRegions();
+  private final long isOwn;
+  private final long isServices;
+  private final long look;
 
   /**
-   * Call it once, before the first suspension. The thread that ends the JVM after main would wait
-   * until no other holds a list of threads that has it, and a suspended one never lets go. That
-   * wait only guards the freeing of its own record, which follows the last safepoint, from which no
-   * thread of Java's comes back. So it is left out.
+   * Does all that is slow, and stops no thread yet. Make only one.
+   *
+   * @param spared a thread that never ends, or null
    */
-  public static void keepExitFromWaiting() {
+  public Suspension(ThreadGroup own, @Nullable Thread spared) {
+    isOwn = ThreadGroups.isIn(own);
+    isServices = isServices(spared == null ? 0 : VmThread.of(spared));
+    look = looking();
+    stopAtEndOfRegions();
+    // The thread that ends the JVM after main would wait until no other holds a list of threads
+    // that has it, and a suspended one never lets go. That wait only guards the freeing of its own
+    // record, which follows the last safepoint, from which no thread of Java's comes back.
     new Detours().leaveOut(Hook.LAST_THREAD);
   }
 
-  /** How many the VM lists. */
-  public static int countThreads() {
-    return (int) Native.run(LIST, null, null, COUNT, 0);
+  /**
+   * Suspends those that still run, and gives {@link #RAN} and {@link #BLOCKED}. It spares the
+   * caller's own carrier, and lets the holder of this lock go until the next look. It allocates
+   * nothing.
+   */
+  public int look(Object lock) {
+    return (int) Native.run(look, null, lock, 0, 0);
   }
 
-  /** Gives null if that list has shrunk. Unlike a thread group's, it allocates nothing. */
-  public static @Nullable Thread thread(int index) {
-    return (Thread) Native.fetch(LIST, null, null, index, 0);
+  /** Assembles a function that tells whether a thread is to be stopped. */
+  private long isServices(long spared) {
+    Procedure p = new Procedure();
+    Label no = p.label();
+    Label runsService = p.label();
+    Word thread = p.argument(0);
+    p.jumpIf(thread, Test.EQUAL, p.load(looker, 0), no);
+    p.jumpIf(thread, Test.EQUAL, Word.of(spared), no);
+    Word kind = p.load(thread, 0);
+    p.jumpIf(kind, Test.EQUAL, kind(Unexported.NOTIFICATION_THREAD_VTABLE), runsService);
+    p.jumpIf(kind, Test.UNEQUAL, kind(Unexported.JAVA_THREAD_VTABLE), no);
+    p.mark(runsService);
+    p.jumpIfZero(objectOf(p, thread), no); // It is attaching.
+    p.jumpUnlessZero(p.call(isOwn, thread), no);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p.finish();
   }
 
-  private static long list() {
+  private long looking() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    Label done = p.label();
+    p.store(looker, 0, vm.thread);
+    p.store(findings, 0, Word.ZERO);
     Word handle = p.buffer(LIST_BYTES);
     p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), handle, vm.thread);
-    Word list = p.load(handle, Unpublished.HANDLE_LIST);
-    Word length = p.load(list, VmTables.offset("ThreadsList::_length"), Integer.BYTES);
-    Word result = p.variable(length);
-    p.jumpIf(vm.a, Test.EQUAL, Word.of(COUNT), done);
-    p.set(result, Word.ZERO);
-    p.jumpIf(vm.a, Test.NOT_BELOW, length, done);
-    Word threads = p.load(list, VmTables.offset("ThreadsList::_threads"));
-    Word thread = p.load(p.add(threads, p.shift(vm.a, 3)), 0);
-    Word object = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
-    p.set(result, p.call(VmProcedure.MAKE_HANDLE, object));
-    p.mark(done);
+    p.call(Libjvm.symbol(Unexported.HANDSHAKE_EXECUTE_FOR_ALL), Word.of(closure(stopping())));
+    releaseHolders(p, p.load(handle, Unpublished.HANDLE_LIST), vm.other);
     p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), handle);
-    vm.give(result);
+    vm.give(p.load(findings, 0));
     return vm.finish();
+  }
+
+  /** One like the VM's own for a suspension, with another function for each thread. */
+  private static long closure(long forThread) {
+    String vms = Unexported.SUSPEND_THREAD_HANDSHAKE_VTABLE;
+    long bytes = Symbols.find(vms).size() - (Libjvm.kind(vms) - Libjvm.symbol(vms));
+    long table = Raw.allocate(bytes);
+    Raw.UNSAFE.copyMemory(Libjvm.kind(vms), table, bytes);
+    long slot = Detours.slotOf(vms, Unexported.SUSPEND_THREAD_HANDSHAKE_DO_THREAD);
+    Raw.UNSAFE.putLong(table + slot, forThread);
+    long closure = Raw.allocate(CLOSURE_FIELDS);
+    Raw.UNSAFE.putLong(closure, table);
+    Raw.UNSAFE.putLong(closure + Long.BYTES, Raw.allocate("Standstill"));
+    return closure;
+  }
+
+  /** The VM calls it for each thread while that waits, for several at once. */
+  private long stopping() {
+    Procedure p = new Procedure();
+    Label notServices = p.label();
+    Label done = p.label();
+    Word thread = p.argument(1);
+    p.jumpIfZero(p.call(isServices, thread), notServices);
+    p.jumpUnlessZero(p.load(thread, regions, Integer.BYTES), done);
+    Word closure = p.buffer(CLOSURE_FIELDS + Long.BYTES);
+    p.store(closure, CLOSURE_FIELDS, Word.ZERO);
+    p.call(Libjvm.symbol(Unexported.SUSPEND_THREAD_HANDSHAKE_DO_THREAD), closure, thread);
+    p.jumpIfZero(p.load(closure, CLOSURE_FIELDS), done);
+    p.setBits(findings, 0, RAN, true);
+    p.jump(done);
+
+    p.mark(notServices);
+    p.jumpIfZero(p.call(isOwn, thread), done);
+    Word state = p.call(Libjvm.symbol(Unexported.THREAD_GET_THREAD_STATUS), objectOf(p, thread));
+    p.jumpIf(p.low(state, Integer.BYTES), Test.UNEQUAL, Word.of(AT_MONITOR), done);
+    p.setBits(findings, 0, BLOCKED, true);
+    p.mark(done);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  /** Resumes each that holds the lock, or has entered a critical region on its way to the stop. */
+  private void releaseHolders(Procedure p, Word list, Word lock) {
+    Label done = p.label();
+    Word at = p.load(list, VmTables.offset("ThreadsList::_threads"));
+    Word length = p.load(list, VmTables.offset("ThreadsList::_length"), Integer.BYTES);
+    Word end = p.add(at, p.shift(length, 3));
+    Label next = p.here();
+    p.jumpIf(at, Test.EQUAL, end, done);
+    Word thread = p.load(at, 0);
+    p.set(at, p.add(at, Long.BYTES));
+    p.jumpIfZero(p.call(isServices, thread), next);
+    Roots.refresh(p, thread);
+    long holds = Libjvm.symbol(Unexported.OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK);
+    Word isCritical = p.load(thread, regions, Integer.BYTES);
+    p.jumpIfZero(p.or(p.low(p.call(holds, thread, lock), 1), isCritical), next);
+    Word wasSuspended = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_RESUME), thread, Word.ZERO);
+    p.jumpIfZero(p.low(wasSuspended, 1), next);
+    p.setBits(findings, 0, RAN, true);
+    p.jump(next);
+    p.mark(done);
+  }
+
+  private void stopAtEndOfRegions() {
+    long slot = Detours.slotOfHeap(Unexported.G1_COLLECTED_HEAP_UNPIN_OBJECT);
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word thread = p.argument(1);
+    p.call(Raw.word(slot), p.argument(0), thread, p.argument(2));
+    p.jumpIfZero(p.load(looker, 0), done);
+    p.jumpUnlessZero(p.load(thread, regions, Integer.BYTES), done);
+    p.jumpIfZero(p.call(isServices, thread), done);
+    p.call(Libjvm.symbol(Unexported.JAVA_THREAD_SUSPEND), thread, Word.ZERO);
+    p.mark(done);
+    p.give(Word.ZERO);
+    Detours.override(slot, p.finish());
+  }
+
+  private static Word objectOf(Procedure p, Word thread) {
+    return p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
   }
 
   private static Word kind(String table) {
-    return Word.of(Libjvm.symbol(table) + 2 * Long.BYTES);
-  }
-
-  private static long suspend() {
-    VmProcedure vm = new VmProcedure();
-    Procedure p = vm.code;
-    Label done = p.label();
-    Word ran = p.variable(Word.ZERO);
-    Word list = p.buffer(LIST_BYTES);
-    Word found = p.buffer(Long.BYTES);
-    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), list, vm.thread);
-    Word lives =
-        p.call(
-            Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_CV_INTERNAL_THREAD_TO_JAVA_THREAD),
-            list,
-            vm.one,
-            found,
-            Word.ZERO);
-    p.jumpIfZero(p.low(lives, 1), done);
-    Word target = p.load(found, 0);
-    Label runsService = p.label();
-    p.jumpIf(target, Test.EQUAL, vm.thread, done);
-    Word kind = p.load(target, 0);
-    p.jumpIf(kind, Test.EQUAL, kind(Unexported.NOTIFICATION_THREAD_VTABLE), runsService);
-    p.jumpIf(kind, Test.UNEQUAL, kind(Unexported.JAVA_THREAD_VTABLE), done);
-    p.mark(runsService);
-    int regions = criticalRegions();
-    Word spins = p.variable(Word.of(MOST_SPINS));
-    Label again = p.here();
-    p.set(
-        ran,
-        p.or(
-            ran,
-            p.low(p.call(Libjvm.symbol(Unexported.JAVA_THREAD_SUSPEND), target, Word.ZERO), 1)));
-    Roots.refresh(p, target);
-    Word holds =
-        p.low(
-            p.call(
-                Libjvm.symbol(Unexported.OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK),
-                target,
-                vm.other),
-            1);
-    p.jumpIfZero(p.or(holds, p.load(target, regions, 4)), done);
-    p.call(Libjvm.symbol(Unexported.JAVA_THREAD_RESUME), target, Word.ZERO);
-    p.set(ran, Word.ONE);
-    p.jumpUnlessZero(holds, done);
-    p.jumpIfZero(spins, done);
-
-    Label look = p.label();
-    VmProcedure.leaveVm(p, vm.thread);
-    Label spin = p.here();
-    p.set(spins, p.add(spins, -1));
-    p.jumpIfZero(spins, look);
-    p.jumpUnlessZero(p.load(target, regions, 4), spin);
-    p.mark(look);
-    VmProcedure.enterVm(p, vm.thread);
-    p.jump(again);
-    p.mark(done);
-    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), list);
-    vm.give(ran);
-    return vm.finish();
+    return Word.of(Libjvm.kind(table));
   }
 
   /** Where a thread counts them. The serial collector's function starts by reading that. */

@@ -45,6 +45,10 @@ public final class VmThread implements IntUnaryOperator {
 
   /** 0 for a virtual thread. */
   public static long current() {
-    return Raw.UNSAFE.getLong(Thread.currentThread(), RECORD);
+    return of(Thread.currentThread());
+  }
+
+  static long of(Thread thread) {
+    return Raw.UNSAFE.getLong(thread, RECORD);
   }
 }

@@ -46,7 +46,7 @@ public final class Wire {
   }
 
   /** Opens packages of {@code java.base} to our classes alone. {@code start.so} lets us do so. */
-  public static void open(String... packages) {
+  private static void open(String... packages) {
     for (String name : packages) {
       Modules.addOpens(Object.class.getModule(), name, Wire.class.getModule());
     }

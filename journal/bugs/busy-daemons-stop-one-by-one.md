@@ -1,0 +1,22 @@
+# A seeder's exit stopped its threads late, and one by one
+
+**Found by** `faults/seeder/thread-monitor-works-on-after-exit`, which failed once on a busy machine. Its daemons had run for over a second in three of four earlier runs that passed.
+
+**Showed as.** Daemons worked on for seconds after `System.exit`.
+
+**Cause.** No thread was let go. The exit took many small steps before the last thread stood, and each could wait for a safepoint or a turn on a core. It walked its stack by reflection, which makes method handles. It loaded and assembled its procedures. It made about four calls into the VM for each thread. And it waited for each running thread to stop before it asked the next, which takes time in the square of their number.
+
+**Fix.** A seeder prepares all that as it starts. The exit reads its status from the VM's own frames, and stops all threads in one handshake. A thread in a critical region stops itself as it leaves, where we used to spin for that moment.
+
+| Last work after `System.exit`, on three busy cores | Plain `java` | Before | After |
+| --- | --- | --- | --- |
+| 100 spinning daemons, three runs | 650 to 800 ms | 3,837 to 5,250 ms | 450 to 800 ms |
+| 4 daemons that dump all threads, four runs | 77 to 210 ms | 108 to 731 ms | 103 to 191 ms |
+
+We did not see the first case fail here, so that it had this cause is inferred from these times.
+
+**Cost.** In a seeder, each end of a critical region makes one more call.
+
+**Left.** The holder of the `Cleaner`'s lock is still let go until the next look, 0.2 ms later.
+
+**Test.** `faults/seeder/busy-daemons-stop-one-by-one`, which we saw fail without the fix. It counts turns on one core, and has no limit in time.
