@@ -40,6 +40,9 @@ abstract class Lookout {
   private int size;
   private int due;
 
+  /** The rows behind these have come since the last look. */
+  private int seen;
+
   public final int size() {
     return size;
   }
@@ -50,6 +53,7 @@ abstract class Lookout {
     rows = 0;
     capacity = 0;
     size = 0;
+    seen = 0;
     due = 0;
   }
 
@@ -74,7 +78,7 @@ abstract class Lookout {
     Raw.UNSAFE.putLong(null, row + SLOT, VmEvents.ALWAYS);
   }
 
-  /** If not, a look passes over all rows at once. */
+  /** If not, a look tests only the new rows. */
   boolean mayHaveEventsSince(long time) {
     return true;
   }
@@ -87,14 +91,14 @@ abstract class Lookout {
     if (!VmEvents.areHeard() || nowNs - sweptNs >= sweepNs) {
       since[0] = 0;
       sweptNs = nowNs;
-    } else if (!mayHaveEventsSince(since[0])) {
-      due = 0;
-      return 0;
     }
     long time = VmEvents.tick();
-    due = size == 0 ? 0 : (int) ((end - Native.run(procedure, argument, since, rows, end)) / ROW);
-    since[0] = time;
+    long start = since[0] == 0 || mayHaveEventsSince(since[0]) ? rows : rows + (long) ROW * seen;
+    due =
+        start == end ? 0 : (int) ((end - Native.run(procedure, argument, since, start, end)) / ROW);
+    since[0] = start == rows ? time : since[0];
     size -= due;
+    seen = size;
     return due;
   }
 
