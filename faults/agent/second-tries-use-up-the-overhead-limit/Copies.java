@@ -1,6 +1,9 @@
 import java.util.Arrays;
 
-/** Once its input ends, it holds most of the heap while three copies fail. Then it lets go, and asks for as much. */
+/**
+ * Once its input ends, it holds most of the heap while three copies fail. Then it lets go, and asks
+ * for as much.
+ */
 public class Copies {
   static final Object[] NAMES = {"a", "b"};
   static final int MOST_OF_THE_HEAP = 10_000_000;

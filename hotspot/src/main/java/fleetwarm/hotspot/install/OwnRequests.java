@@ -35,7 +35,10 @@ public final class OwnRequests {
     Raw.UNSAFE.putLongVolatile(null, SPARES_C2, spares && OwnCode.hasC1() ? 1 : 0);
   }
 
-  /** For the threads that this function calls ours, and for good. It also puts {@link OwnCode}'s rules in force. */
+  /**
+   * For the threads that this function calls ours, and for good. It also puts {@link OwnCode}'s
+   * rules in force.
+   */
   public static void filter(long isOwnThread) {
     long original = Detours.callee(Hook.POLICY_REQUEST);
     Procedure p = new Procedure();

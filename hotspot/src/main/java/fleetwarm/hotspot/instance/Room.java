@@ -76,19 +76,19 @@ final class Room {
 
   private boolean await(long leastNs, long firstTryNs) {
     long tryNs = firstTryNs;
-for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
-        var unused = Thread.interrupted();
-        long waitedNs = System.nanoTime() - startNs;
-        if (waitedNs >= leastNs && hasHeap()) {
+    for (long startNs = System.nanoTime(); !instance.exiting; LockSupport.parkNanos(LOOK_NS)) {
+      var unused = Thread.interrupted();
+      long waitedNs = System.nanoTime() - startNs;
+      if (waitedNs >= leastNs && hasHeap()) {
+        return true;
+      } else if (tryNs > 0 && waitedNs >= tryNs) {
+        tryNs *= 2;
+        if (canAllocate()) {
           return true;
-        } else if (tryNs > 0 && waitedNs >= tryNs) {
-          tryNs *= 2;
-          if (canAllocate()) {
-            return true;
-          }
         }
-}
-return false;
+      }
+    }
+    return false;
   }
 
   /** The same for a heap that has not been full. It allocates nothing. */
