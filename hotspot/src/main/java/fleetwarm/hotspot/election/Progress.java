@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.election;
 
+import fleetwarm.hotspot.role.Role;
 import fleetwarm.protocol.Stance;
 
 /**
@@ -27,20 +28,23 @@ final class Progress {
   }
 
   /**
-   * Gives {@link Stance#SEEDING}, {@link Stance#IDLE} or {@link Stance#DONE}.
+   * Gives {@link Stance#SEEDING}, {@link Stance#IDLE} or {@link Stance#DONE}. An heir knows from
+   * the last release what its traffic needs, and so waits for no quiet.
    *
-   * @param published how many methods have had an entry from this seeder
-   * @param hasCodeToCome whether it knows of code that is not saved yet
    * @param cpuNs the time that the process has used
    */
-  Stance judge(int published, boolean hasCodeToCome, long cpuNs, long nowNs) {
+  Stance judge(Role.Output output, long cpuNs, long nowNs) {
+    int published = output.methods();
+    if (output.isKnownTraffic() && !output.hasMoreToCome() && published > 0) {
+      return Stance.DONE;
+    }
     if (published > methods + methods / TRICKLE || published < methods) {
       methods = published;
       grewAtNs = nowNs;
       grewAtCpuNs = cpuNs;
     }
     long quietNs = Math.max(LEAST_QUIET_NS, (grewAtNs - startNs) / AGES_PER_QUIET);
-    if (hasCodeToCome || nowNs - grewAtNs < quietNs) {
+    if (output.hasMoreToCome() || nowNs - grewAtNs < quietNs) {
       return Stance.SEEDING;
     }
     return published > 0 && cpuNs - grewAtCpuNs >= PROOF_CPU_NS ? Stance.DONE : Stance.IDLE;

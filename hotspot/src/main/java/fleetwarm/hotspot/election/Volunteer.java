@@ -111,9 +111,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     }
     progress = progress != null ? progress : new Progress(nowNs);
     dueNs = nowNs + JUDGE_NS;
-    Role.Output output = seeder.output();
-    Stance stance =
-        progress.judge(output.methods(), output.hasMoreToCome(), CpuTime.ofProcessNs(), nowNs);
+    Stance stance = progress.judge(seeder.output(), CpuTime.ofProcessNs(), nowNs);
     report(standing.stance(stance), seeder.sharing());
     if (stance == Stance.DONE && standing.stance(stance) == stance) {
       seeder.hasHadTraffic();

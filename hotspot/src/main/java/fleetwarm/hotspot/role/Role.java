@@ -22,14 +22,15 @@ public interface Role extends AutoCloseable {
    * @param methods how many it has published, but for the JDK's, which the agent's work makes hot
    *     too
    * @param hasMoreToCome whether it knows of hot code that is not saved yet
+   * @param isKnownTraffic whether it has an earlier release's profiles, and has seen traffic too
    */
-  record Output(int methods, boolean hasMoreToCome) {}
+  record Output(int methods, boolean hasMoreToCome, boolean isKnownTraffic) {}
 
   Sharing<World> sharing();
 
   /** Only a seeder is asked. */
   default Output output() {
-    return new Output(0, false);
+    return new Output(0, false, false);
   }
 
   /** Whether it is a seeder that lets profiles fill before C2 may compile them. */

@@ -141,6 +141,11 @@ final class CompilePlan {
     return stage == Stage.PROFILING || !hottest.isEmpty();
   }
 
+  /** Whether an heir has seen the service call its lukewarm methods as only traffic does. */
+  boolean hasSeenTraffic() {
+    return disuse.hasSeenEnough();
+  }
+
   boolean hasHottest() {
     return !hottest.isEmpty();
   }
@@ -288,7 +293,7 @@ final class CompilePlan {
         askForLukewarm(jit);
         busyNs = nowNs;
       }
-    } else if (nowNs - busyNs < QUIET_NS || !(hurries || jit.mayList())) {
+    } else if (awaitsQuiet(jit, nowNs) || !(hurries || jit.mayList())) {
       return;
     } else if (hurries && askForHot(jit)) {
       busyNs = nowNs;
@@ -299,6 +304,11 @@ final class CompilePlan {
       hurries = false;
       nextSweepNs = startNs + Math.max(FIRST_SWEEP_NS, 2 * (nowNs - startNs));
     }
+  }
+
+  /** Hot callers go before the lukewarm, unless an earlier release has told what they inline. */
+  private boolean awaitsQuiet(Jit jit, long nowNs) {
+    return nowNs - busyNs < QUIET_NS && (hurries || stage != Stage.CATCHING_UP || !jit.isHeir());
   }
 
   /** Asks for each hot method without C2's code, and tells whether any code is still to come. */

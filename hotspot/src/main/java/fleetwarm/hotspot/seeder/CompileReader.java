@@ -68,6 +68,9 @@ final class CompileReader implements Runnable {
   /** That of its plan, and the last once the thread has ended. */
   volatile Stage stage = Stage.OPENING;
 
+  /** See {@link CompilePlan#hasSeenTraffic}. */
+  volatile boolean hasSeenTraffic;
+
   /** Whether C2 has compiled a method that is not the JDK's. */
   volatile boolean sawServiceCode;
 
@@ -251,6 +254,11 @@ final class CompileReader implements Runnable {
     if (heir.hasWaited() && plan.stage().hasHadAllHot() && !isCutShort) {
       profileWriter.writeIfBetter(session.vm, session.capturer, heir, plan.stage() == Stage.DONE);
     }
+    if (stage.lacksHotCode() && plan.stage().hasHadAllHot()) {
+      profiling.tell(
+          "fleetwarm: this seeder has compiled what is hot by its profiles, and goes on to the rest");
+    }
+    hasSeenTraffic = plan.hasSeenTraffic();
     stage = plan.stage();
   }
 

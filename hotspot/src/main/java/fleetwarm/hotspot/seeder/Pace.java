@@ -2,14 +2,19 @@ package fleetwarm.hotspot.seeder;
 
 /**
  * When C2 may have the next few methods that the seeder itself does not need. It pauses after each
- * batch, the longer the busier the service is, so that it takes a thirtieth of a busy one's time.
+ * batch, the longer the busier the service is, so that the service catches up. Every start pays for
+ * those methods until they have entries, so C2 works a third of the time at least. See
+ * journal/a-stopped-seeder.md.
  */
 final class Pace {
   /** The use of the processors is judged over so long. */
   static final long WINDOW_NS = 100_000_000;
 
-  /** The longest pause, in times that the batch before it took. */
-  private static final int WHEN_BUSY = 30;
+  /** The longest pause, in times that the work before it took. */
+  private static final int WHEN_BUSY = 2;
+
+  /** Beside a calm service, batches follow each other for so long before it is judged again. */
+  static final long SPELL_NS = 1_000_000_000;
 
   /**
    * Shares of the cores. Below the first, the service gets all that it needs beside C2. A service
@@ -21,7 +26,8 @@ final class Pace {
 
   private final int cores;
   private boolean isWorking;
-  private long batchNs;
+  private boolean isCalm;
+  private long workNs;
   private long sinceNs;
   private long cpuSinceNs;
 
@@ -38,10 +44,16 @@ final class Pace {
    */
   boolean allows(long nowNs, long cpuNs) {
     long tookNs = nowNs - sinceNs;
-    if (isWorking) {
-      batchNs = tookNs;
-    } else if (tookNs < Math.max(WINDOW_NS, batchNs * pauseAt(cpuNs - cpuSinceNs, tookNs))) {
-      return false;
+    if (isWorking && isCalm && tookNs < SPELL_NS) {
+      return true;
+    } else if (isWorking) {
+      workNs = tookNs;
+    } else {
+      double pause = pauseAt(cpuNs - cpuSinceNs, tookNs);
+      if (tookNs < Math.max(WINDOW_NS, workNs * pause)) {
+        return false;
+      }
+      isCalm = pause == 0;
     }
     isWorking = !isWorking;
     sinceNs = nowNs;

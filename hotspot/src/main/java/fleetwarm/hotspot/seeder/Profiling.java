@@ -133,7 +133,7 @@ final class Profiling implements AutoCloseable {
     }
   }
 
-  private void tell(String line) {
+  void tell(String line) {
     if (log != null) {
       log.println(line);
     }

@@ -108,7 +108,8 @@ public final class Seeder implements Role, Observer<World> {
             || Steering.backlog() > 0
             || Steering.isStopped()
             || reader.stage != Stage.DONE
-            || setup.estate.isBusy());
+            || setup.estate.isBusy(),
+        reader.hasSeenTraffic);
   }
 
   @Override

@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompilePlanTest {
   private static final String THREE_HOT = "9000 0 5\n8000 0 5\n7000 0 5";
@@ -25,6 +27,18 @@ class CompilePlanTest {
     assertThat(jit.entries).hasSameSizeAs(jit.all).doesNotHaveDuplicates();
     assertThat(jit.entries.stream().map(id -> jit.get(id).heat() < RecordedJit.HOT).toList())
         .isSorted();
+  }
+
+  /** With one of two cores busy, it once took four minutes, and with both, ten. */
+  @ParameterizedTest
+  @CsvSource({"0.3, 45", "1, 60", "2, 90"})
+  void payments_isSeededSoonUnderAnyLoad(double busyCores, int seconds) throws IOException {
+    RecordedJit jit = afterAWait(payments());
+    jit.busyCores = busyCores;
+
+    finish(jit);
+
+    assertThat(jit.nowMs).isLessThan(seconds * 1000L);
   }
 
   @Test

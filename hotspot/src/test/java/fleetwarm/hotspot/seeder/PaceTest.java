@@ -6,13 +6,13 @@ import org.junit.jupiter.api.Test;
 
 class PaceTest {
   @Test
-  void allows_spareTime_givesC2HalfOfIt() {
-    assertThat(batchesIn(620, 2, 0.5)).isEqualTo(310);
+  void allows_spareTime_givesC2NearlyAllOfIt() {
+    assertThat(batchesIn(660, 2, 0.5)).isEqualTo(600);
   }
 
   @Test
-  void allows_noSpareTime_givesC2AThirtieth() {
-    assertThat(batchesIn(620, 2, 1.4)).isEqualTo(20);
+  void allows_noSpareTime_givesC2AThird() {
+    assertThat(batchesIn(660, 2, 1.4)).isEqualTo(220);
   }
 
   /** Each batch takes one step. */

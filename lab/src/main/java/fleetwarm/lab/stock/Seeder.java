@@ -25,7 +25,7 @@ public final class Seeder {
   /** The traffic is enough once this share of the compilers' time lies in the last fifth of it. */
   private static final double RECENT_SHARE = 0.02;
 
-  /** Or once they work only this share of the time, as they do for a busy seeder's slow sweep. */
+  /** Or once they work only this share of the time, as in an older version's slow sweep. */
   private static final double SWEEP_SHARE = 0.05;
 
   private static final int LEAST_SWEEP_S = 10;
@@ -34,6 +34,11 @@ public final class Seeder {
   private static final String HOLDS_BACK = "is profiling";
 
   private static final String LETS_GO = "profiles have settled";
+
+  /** So long after this message the traffic is enough too, as a busy seeder's sweep is long. */
+  private static final String SWEEPS = "has compiled what is hot";
+
+  private static final int LONGEST_SWEEP_S = 40;
 
   private static final int LEAST_RECENT_S = 3;
   private static final String SAVING_LIMIT = "5m";
@@ -91,13 +96,17 @@ public final class Seeder {
   /** Returns why the traffic was not enough, or "". */
   private String serve(Duration limit) throws IOException, InterruptedException {
     List<Double> compiledBySecond = new ArrayList<>();
+    int sweptS = 0;
     for (int s = 1; s <= limit.toSeconds() && !seeder.hasFailed(); s++) {
       TimeUnit.SECONDS.sleep(1);
       if (s % PROGRESS_EVERY_S == 0) {
         System.err.printf("  seeder at %d s: %,d entries saved%n", s, cache.entries());
       }
       String said = seeder.messages();
-      if (said.lastIndexOf(HOLDS_BACK) > said.lastIndexOf(LETS_GO)) {
+      sweptS = said.lastIndexOf(SWEEPS) > said.lastIndexOf(HOLDS_BACK) ? sweptS + 1 : 0;
+      if (sweptS > LONGEST_SWEEP_S) {
+        return "";
+      } else if (said.lastIndexOf(HOLDS_BACK) > said.lastIndexOf(LETS_GO)) {
         compiledBySecond.clear();
         continue;
       }

@@ -172,7 +172,7 @@ final class WarmStartIT {
     // One with a name says when its profiles begin and settle.
     assertThat(seeder.messages())
         .doesNotContainPattern(
-            "fleetwarm:(?! this seeder is profiling| this seeder's profiles have)");
+            "fleetwarm:(?! this seeder is profiling| this seeder's profiles have| this seeder has compiled)");
   }
 
   private Run run(Checked work, String collector, int installs) throws Exception {
