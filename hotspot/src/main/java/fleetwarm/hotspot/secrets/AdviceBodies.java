@@ -4,8 +4,10 @@ import fleetwarm.hotspot.vm.LongMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.AnnotationNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -45,13 +47,16 @@ final class AdviceBodies {
 
   private void add(MethodNode method) {
     List<AbstractInsnNode> copied = new ArrayList<>();
+    boolean acts = false;
     for (AbstractInsnNode step : Steps.of(method)) {
       if (!Wiring.standsForWiring(step)) {
         copied.add(step);
+        acts |= step instanceof MethodInsnNode || step.getOpcode() == Opcodes.PUTSTATIC;
       }
     }
     int[] body = Steps.digests(copied);
-    if (body.length > 0) {
+    // A body that only gives a value, such as true, would vouch for a setting with that value.
+    if (acts) {
       List<int[]> alike = new ArrayList<>(startingWith(body[0]));
       alike.add(body);
       byFirstStep.put(body[0], alike);

@@ -81,6 +81,11 @@ final class Wiring {
                 || call.owner.endsWith("/VirtualField")));
   }
 
+  /** Tells whether a text is what agents log if their advice in a class throws. */
+  static boolean reportsFailureIn(String className, String text) {
+    return text.equals(FAILURE + className) || text.equals(FAILURE + className + " - ");
+  }
+
   boolean has(AbstractInsnNode step) {
     int opcode = step.getOpcode();
     return switch (opcode) {
@@ -136,17 +141,22 @@ final class Wiring {
     }
     return number > 0
         && number <= Type.getArgumentTypes(method.desc).length + 1
-        && (is(next, Opcodes.ANEWARRAY)
-            || is(next, Opcodes.AALOAD)
-            || is(step.getPrevious(), Opcodes.DUP));
+        && (is(next, Opcodes.ANEWARRAY) || is(next, Opcodes.AALOAD) || followsElement(step));
+  }
+
+  /**
+   * Tells whether an instruction gives the index of the next element that an array is filled with.
+   */
+  private static boolean followsElement(AbstractInsnNode step) {
+    AbstractInsnNode copy = step.getPrevious();
+    return copy != null && is(copy, Opcodes.DUP) && is(copy.getPrevious(), Opcodes.AASTORE);
   }
 
   private boolean namesItsPlace(String text) {
     return text.equals(method.name)
         || text.equals(method.desc)
         || text.equals(type.getName())
-        || text.equals(FAILURE + type.getName())
-        || text.equals(FAILURE + type.getName() + " - ")
+        || reportsFailureIn(type.getName(), text)
         || (text.contains("Advice") && provenance.isAgentClass(text.replace('.', '/')));
   }
 

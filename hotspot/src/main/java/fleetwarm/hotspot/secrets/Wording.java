@@ -177,6 +177,7 @@ final class Wording {
     return text.isEmpty()
         || text.equals("_") // The name of a dynamic constant that needs none.
         || isInSources(text)
+        || (type.isHidden() && Wiring.reportsFailureIn(withoutAddress().replace('/', '.'), text))
         || isLoadedAndTravels(text.replace('.', '/'));
   }
 

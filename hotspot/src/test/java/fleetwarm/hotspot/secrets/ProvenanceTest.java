@@ -302,6 +302,19 @@ class ProvenanceTest {
   }
 
   @Test
+  void mayTravel_lambdaWithAnAgentsMessage_isTrueIfThatNamesOnlyTheLambda()
+      throws IllegalAccessException {
+    String message = String.join(" ", "Failed to handle exception", "in instrumentation for ");
+    Rule lambda = new Rule(HOST + "$$Lambda").loading("get", message + SECRET);
+    Class<?> type =
+        files.defineHidden(
+            lambda.loading("run", message + Host.class.getName() + "$$Lambda").bytes());
+
+    assertThat(runTravels(type)).isTrue();
+    assertThat(provenance.mayTravel(type, "get", "()V")).isFalse();
+  }
+
+  @Test
   void mayTravel_proxyOfTheJdk_isTrue() {
     Object proxy =
         Proxy.newProxyInstance(

@@ -70,6 +70,26 @@ class WovenMethodTest {
     }
   }
 
+  static class LimitingAdvice {
+    @Advice.OnMethodEnter
+    static void enter(
+        @Setting int limit, @Advice.Argument(value = 1, readOnly = false) String currency) {
+      currency = new StringBuilder(limit).toString();
+    }
+  }
+
+  static class CheckingAdvice {
+    @Advice.OnMethodEnter
+    static void enter(@Setting boolean isOn) {
+      Boolean.hashCode(isOn);
+    }
+
+    @Advice.OnMethodExit
+    static boolean exit() {
+      return true;
+    }
+  }
+
   @TempDir Path folder;
   private final KnownFiles files = new KnownFiles();
 
@@ -145,6 +165,17 @@ class WovenMethodTest {
 
     assertThat(priceTravels(woven(tagging(setting)))).isFalse();
     assertThat(priceTravels(woven(timing(), tagging(setting), timing()))).isFalse();
+  }
+
+  @Test
+  void mayTravel_withASettingThatLooksLikeAnIndexOrOtherAdvice_isFalse() throws IOException {
+    addAgent(LimitingAdvice.class, CheckingAdvice.class);
+    Advice.WithCustomMapping custom = Advice.withCustomMapping();
+
+    assertThat(priceTravels(woven(custom.bind(Setting.class, 2).to(LimitingAdvice.class))))
+        .isFalse();
+    assertThat(priceTravels(woven(custom.bind(Setting.class, true).to(CheckingAdvice.class))))
+        .isFalse();
   }
 
   static Stream<Named<Consumer<InsnList>>> edits() {
