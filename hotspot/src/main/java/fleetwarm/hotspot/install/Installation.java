@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
+import fleetwarm.hotspot.vm.FormClasses;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmEncodings;
@@ -126,7 +127,9 @@ public final class Installation {
         continue;
       }
       for (int other = 0; other < i; other++) {
-        if (found[other] == symbol && forms[other] == Image.OBJECT) {
+        if (found[other] == symbol
+            && forms[other] == Image.OBJECT
+            && !FormClasses.isOne(symbol, world.vm)) {
           return Outcome.SAME_OBJECTS;
         }
       }

@@ -164,10 +164,11 @@ public final class Bytecode {
   /**
    * The digest of the method as it was loaded, after any agent, with what each operand means. Its
    * number counts too, and its class's, as a trap can name them; but not in a generated class,
-   * whose order may vary.
+   * whose order may vary. The JDK's holders of forms count as generated.
    */
   public Hash digest() {
-    return digest(VmClass.hasStableName(method.holder.mirror()) ? -1 : 0);
+    VmClass holder = method.holder;
+    return digest(VmClass.hasStableName(holder.mirror()) && !holder.holdsOnlyForms() ? -1 : 0);
   }
 
   private Hash digest(int numbers) {

@@ -35,6 +35,10 @@ final class Shapes {
   private Shapes() {}
 
   static Hash of(VmClass type) {
+    boolean isKept = FormClasses.keep(type);
+    if (type.holdsOnlyForms()) {
+      return FormClasses.SHAPE;
+    }
     Class<?> mirror = type.mirror();
     long klass = type.klass;
     List<VmClass> supertypes = type.supertypes();
@@ -57,7 +61,7 @@ final class Shapes {
     if (Make.FOLDS_MODIFIERS_UNSEEN) {
       out.number(Raw.i4(klass + MODIFIERS));
     }
-    out.number(Raw.u1(Raw.word(klass + LOADER_DATA) + UNLOADS_ALONE));
+    out.number(isKept ? 0 : Raw.u1(Raw.word(klass + LOADER_DATA) + UNLOADS_ALONE));
     writeNest(type, out);
     writeMethods(type, out);
     List<VmField> fields = type.fields();
