@@ -7,7 +7,10 @@ ARG JAR
 COPY ${JAR} /app/service.jar
 WORKDIR /app
 
-# A Spring Boot jar gains much more from the cache if this image has its extracted copy instead.
+# The JDK caches no class of a nested jar, so a jar of Spring Boot 3.3 or later is extracted.
+RUN if grep -q spring-boot-jarmode-tools service.jar; then \
+  java -Djarmode=tools -jar service.jar extract --destination out && mv out/* . && rmdir out; fi
+
 # Runs the service once, and keeps its classes in the JDK's AOT cache; see docs/aot.md. A Spring
 # Boot service exits by itself with this property, and any other needs its own way to do so. The
 # heap is named because a share of a large build machine could pass 32 GB, and the cache would then

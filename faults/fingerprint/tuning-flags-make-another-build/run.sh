@@ -16,11 +16,6 @@ for flag in -XX:MinTLABSize=4k -XX:-ResizeTLAB -XX:MarkStackSize=8m \
   [ "$other" = "$first" ] || wrong=1
 done
 
-# A JVM without any archive puts its classes elsewhere, and its code decodes them in another way.
-bare=$(fingerprint -Xshare:off) other=$(fingerprint -XX:SharedArchiveFile=absent.jsa)
-echo "without an archive: expected one build that is not $first, got $bare and $other"
-[ "$bare" != "$first" ] && [ "$other" = "$bare" ] || wrong=1
-
 # No digest is kept of a text that does not bear on code.
 one=$(fingerprint -XX:+UnlockDiagnosticVMOptions -XX:PauseAtStartupFile=hunter2)
 other=$(fingerprint -XX:+UnlockDiagnosticVMOptions -XX:PauseAtStartupFile=hunter3)

@@ -15,6 +15,9 @@ bool is_shim(const char *java);
 
 Jdk jdk_of(const char *java);
 
+// Whether it comes with an archive of classes, which jlink makes only on request.
+bool has_archive(const Jdk *jdk);
+
 const char *heap_library_in(const char *home, const Jdk *jdk);
 
 // It adds the options that are built into the runtime to "jvm".

@@ -16,7 +16,7 @@ import java.nio.file.Path;
  * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
- * service. It also takes {@link QuestionNotes}, keeps a {@link MappingWatch}, and has {@link
+ * service. It also takes {@link QuestionNotes}, keeps a {@link MappingWatch}, sets a {@link ClassBase}, and has {@link
  * WideStacks} if its option is {@code stacks}. It does nothing in a JVM that it does not know, or
  * with no option, which means that the launcher has not named it and no agent would hide the room.
  */
@@ -53,8 +53,9 @@ public final class HeapLibrary {
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
     int spareClasses = new SparedClasses(heap.library, heap.symbols).export();
     int watchMappings = new MappingWatch(heap.library).export();
+    int baseClasses = new ClassBase(heap.library, heap.symbols).export();
     heap.library.add(
-        "Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions, spareClasses, watchMappings));
+        "Agent_OnLoad", heap.onLoad(hook, widenStacks, noteQuestions, spareClasses, watchMappings, baseClasses));
     heap.library.add("fleetwarm_is_cramped", heap.tellIfCramped());
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
@@ -107,7 +108,7 @@ public final class HeapLibrary {
     library.store(p, option, p.load(p.argument(1), 0, 1));
     symbols.find(p, done);
     for (int part : parts) {
-      p.call(library.address(p, part));
+      p.call(library.address(p, part), p.argument(1));
     }
     p.jumpIf(library.load(p, option), Test.UNEQUAL, Word.of('s'), heap);
     p.call(library.address(p, widenStacks));

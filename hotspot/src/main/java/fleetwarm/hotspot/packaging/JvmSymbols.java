@@ -3,6 +3,7 @@ package fleetwarm.hotspot.packaging;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -61,7 +62,11 @@ final class JvmSymbols {
     FREE_MEMORY(Unexported.JVM_FREE_MEMORY),
     CREATE_Z(Unexported.Z_ARGUMENTS_CREATE_HEAP),
     Z_USAGE(Unexported.Z_COLLECTED_HEAP_MEMORY_USAGE),
-    Z_POOL(Unexported.Z_POOL_GET_MEMORY_USAGE);
+    Z_POOL(Unexported.Z_POOL_GET_MEMORY_USAGE),
+    START_METASPACE("_ZN9Metaspace17global_initializeEv"),
+    CHOOSE_CLASS_BASE("_ZN23CompressedKlassPointers10initializeEPhm"),
+    SET_CLASS_BASE("_ZN23CompressedKlassPointers29initialize_for_given_encodingEPhmS0_i"),
+    CLASS_BASE("_ZN23CompressedKlassPointers5_baseE");
 
     final String symbol;
 
@@ -70,9 +75,15 @@ final class JvmSymbols {
     }
   }
 
-  /** A JVM may be built without ZGC. Their addresses are then 0. */
+  /** A JVM may be built without ZGC, and {@link ClassBase} needs JDK 25. They are then 0. */
   private static final Set<Needed> OPTIONAL =
-      Set.of(Needed.CREATE_Z, Needed.Z_USAGE, Needed.Z_POOL);
+      Set.of(Needed.CREATE_Z, Needed.Z_USAGE, Needed.Z_POOL, Needed.START_METASPACE, Needed.CHOOSE_CLASS_BASE, Needed.SET_CLASS_BASE, Needed.CLASS_BASE);
+
+  /** The calls that are redirected come early in their functions. */
+  private static final int SEARCHED_BYTES = 1024;
+
+  private static final int CALL = 0xE8;
+  private static final int CALL_BYTES = 5;
 
   private final SharedObject library;
   private final int addresses;
@@ -165,5 +176,26 @@ final class JvmSymbols {
     }
     p.jump(other);
     p.mark(found);
+  }
+
+  /** Has a function's first call of another go to the hook. It jumps if that cannot be done. */
+  void redirect(Procedure p, Needed caller, Needed original, int hook, Label failed) {
+    Word next = p.add(addressOf(p, caller), CALL_BYTES);
+    Word end = p.add(next, SEARCHED_BYTES);
+    Label search = p.here();
+    p.set(next, p.add(next, 1));
+    p.jumpIf(next, Test.EQUAL, end, failed);
+    p.jumpIf(p.load(next, -CALL_BYTES, 1), Test.UNEQUAL, Word.of(CALL), search);
+    Word callee = p.add(next, p.withSign(p.load(next, -Integer.BYTES, Integer.BYTES)));
+    p.jumpIf(callee, Test.UNEQUAL, addressOf(p, original), search);
+
+    Word distance = p.subtract(library.address(p, hook), next);
+    p.jumpIf(p.withSign(distance), Test.UNEQUAL, distance, failed);
+    Word page = p.and(p.add(next, -Integer.BYTES), -Native.PAGE);
+    Word bytes = p.subtract(next, page);
+    Word writable = Word.of(Native.READ | Native.WRITE | Native.EXECUTE);
+    p.jumpUnlessZero(p.low(library.call(p, "mprotect", page, bytes, writable), 4), failed);
+    p.store(next, -Integer.BYTES, distance, Integer.BYTES);
+    library.call(p, "mprotect", page, bytes, Word.of(Native.READ | Native.EXECUTE));
   }
 }

@@ -12,35 +12,36 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Writes procedures as an ELF library for x86-64. Its first page is writable, and has the tables
+ * Writes procedures as an ELF library for x86-64. Its first pages are writable, and have the tables
  * and the variables. The code follows. It names no C library, so it loads beside any.
  */
 final class SharedObject {
-  // Where the parts of the first page start.
+  // Where the parts start.
   private static final int DYNAMIC = 0x140;
   private static final int HASH = 0x200;
   private static final int SYMBOLS = 0x2C0;
   private static final int NAMES = 0x680;
   private static final int RELOCATIONS = 0x880;
   private static final int VARIABLES = 0xB00;
+  private static final int CODE = 2 * Native.PAGE;
 
   private static final int ROW = 24;
   private static final byte GLOBAL_FUNCTION = 0x12;
   private static final int SET_TO_ADDRESS = 6;
 
-  private final ByteBuffer file = ByteBuffer.allocate(1 << 16).order(ByteOrder.LITTLE_ENDIAN);
+  private final ByteBuffer file = ByteBuffer.allocate(1 << 17).order(ByteOrder.LITTLE_ENDIAN);
   private final ByteBuffer symbols = part(SYMBOLS, NAMES).position(ROW);
   private final ByteBuffer names = part(NAMES, RELOCATIONS).position(1);
   private final ByteBuffer relocations = part(RELOCATIONS, VARIABLES);
   private final Map<String, Integer> imports = new HashMap<>();
   private int variablesEnd = VARIABLES;
-  private int end = Native.PAGE;
+  private int end = CODE;
 
   /** Returns the place of so many zeroed words. */
   int variable(int words) {
     variablesEnd += words * Long.BYTES;
-    if (variablesEnd > Native.PAGE) {
-      throw new IllegalStateException("the variables do not fit the first page");
+    if (variablesEnd > CODE) {
+      throw new IllegalStateException("the variables do not fit their pages");
     }
     return variablesEnd - words * Long.BYTES;
   }
@@ -100,8 +101,8 @@ final class SharedObject {
     header.putShort((short) 3).putShort((short) 62).putInt(1); // A library for x86-64.
     header.putLong(0).putLong(64).putLong(0).putInt(0); // No entry point, and no sections.
     header.putShort((short) 64).putShort((short) 56).putShort((short) 4).position(64);
-    putSegment(header, /* type= */ 1, /* executable= */ false, 0, Native.PAGE);
-    putSegment(header, /* type= */ 1, /* executable= */ true, Native.PAGE, end);
+    putSegment(header, /* type= */ 1, /* executable= */ false, 0, CODE);
+    putSegment(header, /* type= */ 1, /* executable= */ true, CODE, end);
     putSegment(header, /* type= */ 2, /* executable= */ false, DYNAMIC, HASH);
     putSegment(header, /* type= */ 0x6474E551, /* executable= */ false, 0, 0); // PT_GNU_STACK
 

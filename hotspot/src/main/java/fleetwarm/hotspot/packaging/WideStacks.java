@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.packaging;
 
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -20,12 +19,6 @@ final class WideStacks {
 
   /** The system might refuse twice as much as a larger one. The launcher has the same limit. */
   private static final long LARGEST_DOUBLED = 256 << 20;
-
-  /** Both calls that it redirects come early in their functions. */
-  private static final int SEARCHED_BYTES = 1024;
-
-  private static final int CALL = 0xE8;
-  private static final int CALL_BYTES = 5;
 
   private final SharedObject library;
   private final JvmSymbols symbols;
@@ -52,8 +45,8 @@ final class WideStacks {
     Procedure p = new Procedure();
     Label done = p.label();
     library.store(p, mainThread, library.call(p, "pthread_self"));
-    redirect(p, Needed.ATTACH_THREAD, Needed.MASK_SIGNALS, attaching, done);
-    redirect(p, Needed.START_THREAD, Needed.STACK_SIZE, sizing, done);
+    symbols.redirect(p, Needed.ATTACH_THREAD, Needed.MASK_SIGNALS, attaching, done);
+    symbols.redirect(p, Needed.START_THREAD, Needed.STACK_SIZE, sizing, done);
     library.store(p, areWide, Word.ONE);
     p.mark(done);
     p.give(Word.ZERO);
@@ -84,25 +77,5 @@ final class WideStacks {
     p.mark(done);
     p.give(p.call(symbols.addressOf(p, Needed.MASK_SIGNALS), p.argument(0)));
     return p;
-  }
-
-  private void redirect(Procedure p, Needed caller, Needed original, int hook, Label done) {
-    Word next = p.add(symbols.addressOf(p, caller), CALL_BYTES);
-    Word end = p.add(next, SEARCHED_BYTES);
-    Label search = p.here();
-    p.set(next, p.add(next, 1));
-    p.jumpIf(next, Test.EQUAL, end, done);
-    p.jumpIf(p.load(next, -CALL_BYTES, 1), Test.UNEQUAL, Word.of(CALL), search);
-    Word callee = p.add(next, p.withSign(p.load(next, -Integer.BYTES, Integer.BYTES)));
-    p.jumpIf(callee, Test.UNEQUAL, symbols.addressOf(p, original), search);
-
-    Word distance = p.subtract(library.address(p, hook), next);
-    p.jumpIf(p.withSign(distance), Test.UNEQUAL, distance, done);
-    Word page = p.and(p.add(next, -Integer.BYTES), -Native.PAGE);
-    Word bytes = p.subtract(next, page);
-    Word writable = Word.of(Native.READ | Native.WRITE | Native.EXECUTE);
-    p.jumpUnlessZero(p.low(library.call(p, "mprotect", page, bytes, writable), 4), done);
-    p.store(next, -Integer.BYTES, distance, Integer.BYTES);
-    library.call(p, "mprotect", page, bytes, Word.of(Native.READ | Native.EXECUTE));
   }
 }

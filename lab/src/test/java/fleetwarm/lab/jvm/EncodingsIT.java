@@ -38,6 +38,8 @@ class EncodingsIT {
     "-XX:+UseG1GC -XX:-UseCompressedOops -XX:UseAVX=0, -Xmx1g, -Xmx40g",
     "-XX:+UseG1GC -Xmx1g, -XX:HeapBaseMinAddress=64g, -XX:HeapBaseMinAddress=100g",
     "-XX:+UseG1GC -Xshare:off, -Xmx200m, -Xmx1g",
+    "-XX:+UseG1GC, -Xmx200m -Xshare:off, -Xmx1g",
+    "-XX:+UseSerialGC, -Xmx1g, -Xmx200m -Xshare:off",
     "-XX:+UseSerialGC, -Xmx200m, -Xmx1g",
     "-XX:+UseSerialGC -Xshare:off -XX:+UseCompactObjectHeaders, -Xmx5g, -Xmx8g",
     "-XX:+UseZGC, -Xmx200m, -Xmx2g -XX:ZCollectionIntervalMinor=0.1",

@@ -49,7 +49,6 @@ class OtherMachineIT {
         "-XX:ObjectAlignmentInBytes=16",
         "-XX:HeapBaseMinAddress=64g",
         "-Xmx40g",
-        "-Xmx200m -Xshare:off",
         "-XX:-UsePopCountInstruction",
         "-XX:-CompactStrings",
         "-XX:GCCardSizeInBytes=128",
