@@ -34,9 +34,8 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (may_ask_for_huge_pages(jvm) && !risk_of_huge_pages(jvm)) ADD(command, HUGE_PAGES);
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
-  ADD(command,
-      format("-agentpath:%s=%s%s", heap_library_in(home, jdk), doubles_stacks ? "stacks" : "heap",
-             has_archive(jdk) ? "" : ",bare"));
+  ADD(command, format("-agentpath:%s=%s%s", heap_library_in(home, jdk),
+                      doubles_stacks ? "stacks" : "heap", has_archive(jdk) ? "" : ",bare"));
   ADD(command, format("-Dfleetwarm.agent=%s", folder_of(agent_in(home))),
       format("-agentpath:%s=%s", agent_in(home), agent_words(own)));
 }

@@ -33,7 +33,8 @@ final class ClassBase {
     Procedure p = new Procedure();
     Label done = p.label();
     p.jumpUnlessZero(library.call(p, "strstr", p.argument(0), library.address(p, bare)), done);
-    for (Needed needed : List.of(Needed.START_METASPACE, Needed.SET_CLASS_BASE, Needed.CLASS_BASE)) {
+    for (Needed needed :
+        List.of(Needed.START_METASPACE, Needed.SET_CLASS_BASE, Needed.CLASS_BASE)) {
       p.jumpIfZero(symbols.addressOf(p, needed), done);
     }
     symbols.redirect(p, Needed.START_METASPACE, Needed.CHOOSE_CLASS_BASE, hook, done);

@@ -77,7 +77,14 @@ final class JvmSymbols {
 
   /** A JVM may be built without ZGC, and {@link ClassBase} needs JDK 25. They are then 0. */
   private static final Set<Needed> OPTIONAL =
-      Set.of(Needed.CREATE_Z, Needed.Z_USAGE, Needed.Z_POOL, Needed.START_METASPACE, Needed.CHOOSE_CLASS_BASE, Needed.SET_CLASS_BASE, Needed.CLASS_BASE);
+      Set.of(
+          Needed.CREATE_Z,
+          Needed.Z_USAGE,
+          Needed.Z_POOL,
+          Needed.START_METASPACE,
+          Needed.CHOOSE_CLASS_BASE,
+          Needed.SET_CLASS_BASE,
+          Needed.CLASS_BASE);
 
   /** The calls that are redirected come early in their functions. */
   private static final int SEARCHED_BYTES = 1024;
