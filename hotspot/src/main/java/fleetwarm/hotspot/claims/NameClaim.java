@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.claims;
 
 import fleetwarm.claims.Claim;
+import fleetwarm.claims.Fact;
 import fleetwarm.claims.Verdict;
 import fleetwarm.claims.Watch;
 import fleetwarm.codec.MalformedException;
@@ -31,8 +32,16 @@ public abstract class NameClaim extends Claim<World> {
 
   @Override
   public final Verdict check(World world, Watch watch) {
+    world.forgetLacking();
     Verdict verdict = verdictIn(world);
-    if (verdict == Verdict.NOT_YET) {
+    if (verdict != Verdict.NOT_YET) {
+      return verdict;
+    }
+    Fact arrival = world.arrivalOfLacking();
+    if (arrival != null) {
+      watch.on(arrival);
+      watch.on(world.awaited.sweep);
+    } else {
       checks = Math.min(checks + 1, EAGER_CHECKS);
       watch.on(checks < EAGER_CHECKS ? world.progress : world.slowProgress);
     }

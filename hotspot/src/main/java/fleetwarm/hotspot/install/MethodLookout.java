@@ -21,7 +21,7 @@ public final class MethodLookout extends Lookout {
     add(method, number, -calls);
   }
 
-  /** For code of C2's */
+  /** For code of C2's. */
   public void awaitLoss(long method, int number, int compileId) {
     add(method, number, compileId);
   }

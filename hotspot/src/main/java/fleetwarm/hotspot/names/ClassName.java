@@ -27,7 +27,11 @@ public final class ClassName extends Name {
     if (definer == null || name.startsWith("[")) {
       return null;
     }
-    Class<?> type = definer.asked(name.replace('.', '/'));
+    String internalName = name.replace('.', '/');
+    Class<?> type = definer.asked(internalName);
+    if (type == null && !loader.equals(VmLoader.BOOT)) {
+      world.noteLacking(definer, internalName);
+    }
     if (type == null && world.preparesTheJdk && loader.equals(VmLoader.BOOT) && !Jdk.isWatched()) {
       type = Jdk.load(name);
     }

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.names;
 
 import fleetwarm.claims.Fact;
+import fleetwarm.hotspot.vm.AwaitedClasses;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Redefined;
@@ -28,11 +29,16 @@ public final class World {
   /** A place in the VM, or another number that differs between processes. */
   public record Address(long value) {}
 
-  /** The VM tells nobody when a class is loaded or a call linked, so its owner polls with this. */
+  /**
+   * The VM tells nobody when a class is initialized or a call linked, so its owner polls with this.
+   */
   public final Fact progress = new Fact();
 
   /** The same for claims that have waited for long, which it polls less often. */
   public final Fact slowProgress = new Fact();
+
+  /** A claim that lacks a class of the service's need not poll. The owner has this look. */
+  public final AwaitedClasses awaited = new AwaitedClasses();
 
   public final Vm vm;
   private final LongMap<Object> bindings = new LongMap<>();
@@ -42,6 +48,8 @@ public final class World {
 
   private final Set<String> usedLoaders = new HashSet<>();
   private int depth;
+  private @Nullable VmLoader lackingLoader;
+  private String lackingClass = "";
   boolean preparesTheJdk = true;
 
   private static final class Weak extends WeakReference<Object> {
@@ -131,6 +139,21 @@ public final class World {
                 : VmClass.isLinked(method.holder.mirror()))
         ? method
         : null;
+  }
+
+  /** Begins a check, after which {@link #arrivalOfLacking} tells what that has lacked. */
+  public void forgetLacking() {
+    lackingLoader = null;
+  }
+
+  /** The arrival of the class that a search has lacked, or null if there is none to wait for. */
+  public @Nullable Fact arrivalOfLacking() {
+    return lackingLoader == null ? null : awaited.arrivalOf(lackingLoader, lackingClass);
+  }
+
+  void noteLacking(VmLoader loader, String internalName) {
+    lackingLoader = loader;
+    lackingClass = internalName;
   }
 
   /** The loader that a label stands for, or null if there is none yet. */

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.receiver;
 
 import fleetwarm.hotspot.install.ClassLookout;
 import fleetwarm.hotspot.install.MethodLookout;
+import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Digest;
@@ -36,7 +37,9 @@ final class Search {
   private final MethodLookout makers = new MethodLookout();
 
   /** Routines of lambdas whose makers have run, but not their sites. */
-  private final ArrayDeque<Integer> unmade = new ArrayDeque<>();
+  private final ArrayDeque<Unmade> unmade = new ArrayDeque<>();
+
+  private record Unmade(int number, Name name) {}
 
   /** Each method that is found goes into {@code unused}. */
   Search(MethodLookout unused) {
@@ -85,8 +88,9 @@ final class Search {
     unmade.clear();
   }
 
-  /** Returns how many classes and lambdas have come. */
+  /** Returns how many classes and lambdas have come. It also wakes the claims that await one. */
   int look(Sharing<World> sharing, World world) {
+    world.awaited.look(System.nanoTime());
     int arrivals = 0;
     for (Map.Entry<String, ClassLookout> each : byLoader.entrySet()) {
       VmLoader loader = world.vm.loaders.labelled(each.getKey());
@@ -97,16 +101,11 @@ final class Search {
       arrivals += due;
     }
     for (int i = 0, due = makers.look(); i < due; i++) {
-      if (!findLambda(makers.number(i), sharing, world)) {
-        unmade.add(makers.number(i));
-      }
+      findLambda(new Unmade(makers.number(i), routine(makers.number(i), sharing).name()), world);
     }
     // Most of these are on paths that this instance does not take, so they take turns.
     for (int turns = Math.min(unmade.size(), 8); turns > 0; turns--) {
-      int number = unmade.remove();
-      if (!findLambda(number, sharing, world)) {
-        unmade.add(number);
-      }
+      findLambda(unmade.remove(), world);
     }
     return arrivals;
   }
@@ -118,7 +117,8 @@ final class Search {
     for (int number = last[0]; type != null && number != END; number = earlier[number]) {
       Routine routine = number == first ? ofClass : routine(number, sharing);
       if (routine.isOfForm()) {
-        unmade.add(number); // Its member may be a field or abstract, and so count no calls.
+        // Its member may be a field or abstract, and so count no calls.
+        unmade.add(new Unmade(number, routine.name()));
         continue;
       }
       VmMethod method = routine.memberIn(type);
@@ -131,12 +131,12 @@ final class Search {
     last[0] = END;
   }
 
-  private boolean findLambda(int number, Sharing<World> sharing, World world) {
-    if (!(world.resolve(routine(number, sharing).name()) instanceof VmMethod method)) {
-      return false;
+  private void findLambda(Unmade lambda, World world) {
+    if (world.resolve(lambda.name) instanceof VmMethod method) {
+      unused.awaitCalls(method.id(), lambda.number, IN_USE);
+    } else {
+      unmade.add(lambda);
     }
-    unused.awaitCalls(method.id(), number, IN_USE);
-    return true;
   }
 
   private static Routine routine(int number, Sharing<World> sharing) {
