@@ -10,6 +10,9 @@ final class Pauses {
   private static final long LONGEST_PAUSE_NS = 2_000_000_000;
   private static final long SHORTEST_PAUSE_NS = 10_000_000;
 
+  /** A look costs more in a large service, whose start is longer too. */
+  private static final long PAUSE_NS_PER_ROUTINE = 1_500;
+
   /** An event cuts a pause down to this. It grows while frequent events bring nothing for us. */
   private static final long FIRST_STIRRED_NS = 30_000_000;
 
@@ -21,6 +24,7 @@ final class Pauses {
 
   private static final long LONGEST_BUSY_PAUSE_NS = 100_000_000;
 
+  private long shortestNs = SHORTEST_PAUSE_NS;
   private long pauseNs = SHORTEST_PAUSE_NS;
   private long stirredNs = FIRST_STIRRED_NS;
   private long lastNs = System.nanoTime();
@@ -47,7 +51,7 @@ final class Pauses {
 
   /** For when there is something new to look for. */
   void hurry() {
-    pauseNs = SHORTEST_PAUSE_NS;
+    pauseNs = shortestNs;
     nextNs = Math.min(nextNs, System.nanoTime() + pauseNs);
   }
 
@@ -68,9 +72,10 @@ final class Pauses {
     }
   }
 
-  void endLook(int changes) {
+  void endLook(int changes, int routines) {
+    shortestNs = Math.clamp(routines * PAUSE_NS_PER_ROUTINE, SHORTEST_PAUSE_NS, FIRST_STIRRED_NS);
     pauseNs = changes >= BUSY ? Math.min(pauseNs / 2, LONGEST_BUSY_PAUSE_NS) : pauseNs * 9 / 8;
-    pauseNs = Math.clamp(pauseNs, SHORTEST_PAUSE_NS, LONGEST_PAUSE_NS);
+    pauseNs = Math.clamp(pauseNs, shortestNs, LONGEST_PAUSE_NS);
     stirredNs = changes >= (hasEbbed ? BUSY : 1) ? FIRST_STIRRED_NS : stirredNs;
     lastNs = System.nanoTime();
     nextNs = lastNs + pauseNs;

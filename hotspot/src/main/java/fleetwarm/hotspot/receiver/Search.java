@@ -39,6 +39,8 @@ final class Search {
   /** Routines of lambdas whose makers have run, but not their sites. */
   private final ArrayDeque<Unmade> unmade = new ArrayDeque<>();
 
+  private boolean lacksLoaders = true;
+
   private record Unmade(int number, Name name) {}
 
   /** Each method that is found goes into {@code unused}. */
@@ -61,6 +63,7 @@ final class Search {
       if (lookout == null) {
         lookout = new ClassLookout();
         byLoader.put(routine.loader(), lookout);
+        lacksLoaders = true;
       }
       lookout.add(routine.className(), number);
     }
@@ -78,6 +81,11 @@ final class Search {
     return byLoader.containsKey(label);
   }
 
+  /** Tells whether the last look met a label that stood for no loader, or none at all. */
+  boolean lacksLoaders() {
+    return lacksLoaders;
+  }
+
   /** Forgets all routines. */
   void clear() {
     for (ClassLookout lookout : byLoader.values()) {
@@ -92,8 +100,10 @@ final class Search {
   int look(Sharing<World> sharing, World world) {
     world.awaited.look(System.nanoTime());
     int arrivals = 0;
+    lacksLoaders = byLoader.isEmpty();
     for (Map.Entry<String, ClassLookout> each : byLoader.entrySet()) {
       VmLoader loader = world.vm.loaders.labelled(each.getKey());
+      lacksLoaders |= loader == null;
       int due = loader == null ? 0 : each.getValue().look(loader);
       for (int i = 0; i < due; i++) {
         findMethods(each.getValue().number(i), sharing, world);
