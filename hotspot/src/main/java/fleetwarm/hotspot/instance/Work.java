@@ -5,6 +5,7 @@ import fleetwarm.codec.Memory;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.install.SharedCode;
+import fleetwarm.hotspot.install.Training;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
@@ -59,6 +60,7 @@ final class Work implements Monitor.Source {
     LastHook.prepare(instance.threads);
     Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
     transport.tell(division);
+    Training.hide(true);
     return new Seeder(setup(instance, options, build, division, standing), wiring);
   }
 

@@ -25,6 +25,11 @@ public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
   private static final long ADDED_BYTES = 8 << 20;
 
+  /** The JVM's table of names grows only once its chains are long, which slows a large boot. */
+  private static final long USUAL_BUCKETS = 1 << 15;
+
+  private static final long BUCKETS = 1 << 18;
+
   /** The place of {@code create_heap} among the virtual functions of {@code GCArguments}. */
   private static final int CREATE_HEAP = Unpublished.VIRTUAL_CREATE_HEAP;
 
@@ -95,6 +100,15 @@ public final class HeapLibrary {
     return p;
   }
 
+  /** The flag is experimental, and to unlock it would unlock the service's options too. */
+  private void enlargeSymbolTable(Procedure p) {
+    Label given = p.label();
+    p.jumpIf(
+        symbols.valueOf(p, Needed.SYMBOL_BUCKETS), Test.UNEQUAL, Word.of(USUAL_BUCKETS), given);
+    p.store(symbols.addressOf(p, Needed.SYMBOL_BUCKETS), 0, Word.of(BUCKETS));
+    p.mark(given);
+  }
+
   private Procedure tellIfCramped() {
     Procedure p = new Procedure();
     p.give(library.load(p, isCramped));
@@ -112,6 +126,7 @@ public final class HeapLibrary {
     for (int part : parts) {
       p.call(library.address(p, part), p.argument(1));
     }
+    enlargeSymbolTable(p);
     p.jumpIf(library.load(p, option), Test.UNEQUAL, Word.of('s'), heap);
     p.call(library.address(p, widenStacks));
     p.mark(heap);

@@ -23,6 +23,7 @@ final class JvmSymbols {
     OLD_LIMIT("MaxOldSize"),
     COMPRESSES("UseCompressedOops"),
     UNIT("HeapAlignment"),
+    SYMBOL_BUCKETS("SymbolTableSize"),
     LOWEST_ADDRESS("HeapBaseMinAddress"),
     HIGHEST_WITHOUT_BASE("OopEncodingHeapMax"),
     MOST_COMPRESSED(Unexported.ARGUMENTS_MAX_HEAP_FOR_COMPRESSED_OOPS),

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.receiver;
 
+import fleetwarm.hotspot.install.Training;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmFlags;
 
@@ -79,6 +80,7 @@ final class Brake {
       Raw.UNSAFE.putLongVolatile(
           null, addresses[i], Math.min(usual[i] * factor, Integer.MAX_VALUE));
     }
+    Training.hide(wanted);
     on = wanted;
   }
 }

@@ -407,6 +407,7 @@ public final class Description {
             + " <_ZN17CompilationPolicy24method_back_branch_event"
             + " <_ZN17CompilationPolicy5eventE"
             + " _ZN17CompilationPolicy19compile_if_required";
+    public static final String TRAINING = NONE;
     public static final String MEMORY_OF_LOAD =
         "_ZN7Compile15find_alias_typeEPK7TypePtrbP7ciField"
             + " _ZN8PhaseCFG23insert_anti_dependencesE";

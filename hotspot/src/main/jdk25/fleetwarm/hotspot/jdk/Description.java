@@ -433,6 +433,8 @@ public final class Description {
             + " <_ZN17CompilationPolicy5eventE"
             + " _ZN17CompilationPolicy19compile_if_required"
             + " _ZN17CompilationPolicy19maybe_compile_early";
+    public static final String TRAINING =
+        "_ZN18MethodTrainingData4makeERK12methodHandlebb _ZN17CompilationPolicy";
     public static final String MEMORY_OF_LOAD =
         "_ZN7Compile15find_alias_typeEPK7TypePtrbP7ciField"
             + " _ZN8PhaseCFG28raise_above_anti_dependencesE";
