@@ -4,7 +4,7 @@ groups:
     rules:
       - alert: FleetwarmServiceIsCold
         expr: |
-          sum by (service) (fleetwarm_node_instances{state!~"warm|seeding|a control|revoked.*"})
+          sum by (service) (fleetwarm_node_instances{state!~"warm|seeding|a control|hands over.*|revoked.*"})
             / sum by (service) (fleetwarm_node_instances) > 0.5
         for: 30m
         labels: {severity: warning}

@@ -1,8 +1,11 @@
-"""Seven warm instances and seven controls. The warm ones do four times the work for a request, as slow code would."""
+"""Seven warm instances and seven controls. The warm ones do four times the work for a request, as slow code would.
+The build is then repaired."""
 
 import json
+import re
 import signal
 import sys
+import urllib.request
 
 import fleet
 from fleet import METHODS, Fleet, broken, until
@@ -44,6 +47,7 @@ f = Fleet(sys.argv[1])
 r = f.rig
 WARM, CONTROLS = ([f"{group}{i}" for i in range(7)] for group in ("warm", "control"))
 counter = int(r.addresses[-1].split(":")[1]) + 1
+gauges = f"127.0.0.1:{counter + 1}"
 
 
 def savings():
@@ -57,6 +61,15 @@ def metric(node, name, label=""):
         line.split()[-1] for line in lines if line.startswith(f"fleetwarm_node_build_{name}{{") and f'{label}"' in line
     ]
     return float(values[0]) if values else None
+
+
+def stage_is(stage):
+    return all(metric(node, "repair", stage) == 1 for node in range(3))
+
+
+def running_shared():
+    page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{gauges}/metrics").read()
+    return float(re.search(rb"(?m)^\w+running_shared\S* (\S+)", page)[1])
 
 
 def is_slow(node):
@@ -73,7 +86,9 @@ f.expect("a build with no reports is unknown", savings()["verdict"] == "unknown"
 r.stop(2, signal.SIGKILL)
 f.send("")  # Or their own C2 would be there first.
 for name in WARM:
-    f.start(name, "--name", "mart-1", "--controls", "0", jvm=("-Dcost=2000000",))
+    f.start(
+        name, "--name", "mart-1", "--controls", "0", *["--metrics", gauges] * (name == WARM[0]), jvm=("-Dcost=2000000",)
+    )
 for name in CONTROLS:
     f.start(name, "--name", "mart-1", "--auto-seed", "--controls", "100")
 f.start(
@@ -87,6 +102,7 @@ f.start(
     jvm=(f"-Dport={counter}",),
 )
 f.expect("the warm ones get code", until(lambda: all(f.installs(name, "buy") >= METHODS for name in WARM), 600))
+until(running_shared, 600) or broken("no shared code runs")
 f.send("buy")
 until(lambda: metric(0, "measured_instances", "warm"), 600, 1) or broken("no instance reports")
 r.start(2)
@@ -101,9 +117,26 @@ f.expect(
     until(lambda: [metric(2, "measured_instances", group) for group in ("warm", "control")] == [8, 7], 600, 1),
 )
 f.expect("status counts the controls", "7  a control" in r.run("status")[1])
+f.expect("the repair begins", until(lambda: stage_is("slow"), 600, 1))
+f.expect("a warm instance is told", until(lambda: "hands it over" in r.log(WARM[0]), 600, 1))
+for name in [*WARM[1:], "counted"]:
+    f.stop(name)
 for name in CONTROLS:
     statistics = f.stop(name)
     f.expect(
         f"{name} is a control with no shared code", (statistics["control"], statistics["running_shared"]) == (1, 0)
     )
+f.start("again", "--auto-seed", "--name", "mart-1", jvm=("-Dcost=4000000",))
+f.expect("the warm one hands its code over", until(lambda: running_shared() < METHODS / 2, 600, 1))
+f.expect("and did not just lose it", f.stop(WARM[0])["handed_over"] >= METHODS / 2)
+f.expect("the next start seeds again", f.is_done("again") and until(lambda: stage_is("reseeded"), 600, 1))
+f.stop("again")
+for node in range(3):
+    r.stop(node, signal.SIGKILL)
+r.up()
+f.expect("restarted nodes know that", "Was slow, and seeded again" in r.run("status")[1])
+f.expect("and seed no third time", f.starts_warm("later", "buy", "--auto-seed", "--name", "mart-1"))
+f.expect("until an operator asks", r.run("reseed", "mart-1")[0] == 0 and until(lambda: stage_is("reseed_asked"), 600))
+f.start("asked", "--auto-seed", "--name", "mart-1")
+f.expect("which takes a new start, and no running one", until(f.seeders, 600) == ["asked"])
 f.finish()

@@ -27,6 +27,7 @@ final class Help {
         retire    Remove a build's entries.
         expire    Retire each service's old builds, by a policy.
         pin       Keep a build from being retired. 'unpin' undoes it.
+        reseed    Have a build seeded again, while its instances keep their code.
         revoke    Take a build's shared code out of all running instances, for good.
         keygen    Create a fleet key.
 

@@ -10,6 +10,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Repair;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Savings;
@@ -298,13 +299,20 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Saves a pin, unless the build has been retired since it was seen like this. */
   public void pin(NodeStatus.Build build) throws IOException, InterruptedException {
-    saveInItsEpoch(build, build.notes().pin());
+    saveInItsEpoch(build, BuildNotes.change(build.notes().pin()));
   }
 
   /** Saves the removal of a pin in the same way. Only the named cluster takes it. */
   public void unpin(NodeStatus.Build build, long cluster) throws IOException, InterruptedException {
     checkOneCluster();
-    saveInItsEpoch(build, build.notes().unpin(cluster));
+    saveInItsEpoch(build, BuildNotes.change(build.notes().unpin(cluster)));
+  }
+
+  /** Saves in the same way that the build is to be seeded again. */
+  public void reseed(NodeStatus.Build build) throws IOException, InterruptedException {
+    long nowS = System.currentTimeMillis() / 1_000;
+    saveInItsEpoch(
+        build, List.of(build.notes().repair().then(Repair.Stage.RESEED_ASKED, nowS).note()));
   }
 
   /** Saves that no instance may ever run the build's shared code, whatever its epoch is by now. */
@@ -319,11 +327,11 @@ public final class CacheAdmin implements AutoCloseable {
     }
   }
 
-  private void saveInItsEpoch(NodeStatus.Build build, Note pin)
+  private void saveInItsEpoch(NodeStatus.Build build, List<Note> notes)
       throws IOException, InterruptedException {
     Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
     // Also if it looks done: an earlier try may have reached only a minority.
-    for (Note note : BuildNotes.change(pin)) {
+    for (Note note : notes) {
       long deadlineNs = Clock.after(timeoutMs);
       for (Backoff backoff = new Backoff();
           !courier.deliver(List.of(note), build.epoch());

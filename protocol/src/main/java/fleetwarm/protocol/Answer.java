@@ -12,7 +12,8 @@ import java.util.zip.Deflater;
 
 /** What a node says to a {@link Request}. */
 public sealed interface Answer
-    permits Answer.Refused,
+    permits Advice,
+        Answer.Refused,
         Answer.Published,
         Answer.Segments,
         Answer.Found,
@@ -47,6 +48,7 @@ public sealed interface Answer
           case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
           case Savings.KIND -> Savings.read(in);
+          case Advice.KIND -> new Advice(Fields.readFlag(in));
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
     in.expectEnd();

@@ -93,7 +93,7 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME, CANNOT_SEED -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR -> 1;
+      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR -> 1;
       case PROGRAM -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
@@ -217,6 +217,10 @@ public record BuildNotes(List<Note> notes) {
     List<Note> runs = notes.stream().filter(note -> note.kind() == Note.Kind.RUN).toList();
     return (runs.size() >= MAX_RUNS || notes.size() == MAX_NOTES)
         && runs.indexOf(run.note()) == runs.size() - 1;
+  }
+
+  public Repair repair() {
+    return Repair.of(highest(Note.Kind.REPAIR));
   }
 
   public boolean pinned() {

@@ -22,7 +22,9 @@ public record Measurement(long id, Group group, long kind, long ageMs, long lost
     WARM,
     /** It was drawn to take none. */
     CONTROL,
-    SEEDER
+    SEEDER,
+    /** It began as a warm one, and has taken the {@link Advice} to hand over. */
+    HANDING_OVER
   }
 
   /**
@@ -36,6 +38,16 @@ public record Measurement(long id, Group group, long kind, long ageMs, long lost
   /** How long after a measurement at this age the next one comes. */
   public static long gapMsAt(long ageMs) {
     return Math.min(Math.max(ageMs / 4, SHORTEST_WINDOW_MS), LONGEST_WINDOW_MS);
+  }
+
+  /** One that hands over also counts as warm, since all that it loses is shared code's doing. */
+  public boolean countsAs(Group wanted) {
+    return group == wanted || (wanted == Group.WARM && group == Group.HANDING_OVER);
+  }
+
+  /** The same, as it stands so much later. */
+  public Measurement after(long ms) {
+    return new Measurement(id, group, kind, ageMs + ms, lostMs, window);
   }
 
   static Measurement read(ByteReader in) {

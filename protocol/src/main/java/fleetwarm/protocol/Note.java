@@ -59,7 +59,9 @@ public record Note(Kind kind, String text, long number) {
     /** The text is a {@link Milestone}; see {@link BuildNotes#order}. Only a status has it. */
     ORDER,
     /** The build's {@link Traits#PROCESSOR}. Only a status has it. */
-    PROCESSOR;
+    PROCESSOR,
+    /** See {@link Repair}. */
+    REPAIR;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {

@@ -281,7 +281,7 @@ public sealed interface Request {
     }
   }
 
-  /** Answered by empty {@link Savings}, also by a node that is not ready. */
+  /** Answered by {@link Advice}, also by a node that is not ready. */
   record Measure(Hash fingerprint, Measurement measurement) implements OfBuild {
     static final int KIND = 40;
 

@@ -16,10 +16,16 @@ public record Savings(List<Build> builds) implements Answer {
   /**
    * One build, with the counts of its instances that have reported.
    *
+   * @param handingOver those of the warm ones that hand their code over, or have done so
    * @param figures null if too few instances are alike
    */
   public record Build(
-      Hash fingerprint, int warm, int controls, int seeders, @Nullable Figures figures) {
+      Hash fingerprint,
+      int warm,
+      int handingOver,
+      int controls,
+      int seeders,
+      @Nullable Figures figures) {
     public int instances() {
       return warm + controls + seeders;
     }
@@ -54,6 +60,7 @@ public record Savings(List<Build> builds) implements Answer {
               Fields.readInt(in),
               Fields.readInt(in),
               Fields.readInt(in),
+              Fields.readInt(in),
               Fields.readFlag(in) ? readFigures(in) : null));
     }
     return savings;
@@ -84,7 +91,8 @@ public record Savings(List<Build> builds) implements Answer {
     out.u8(KIND).unsigned(builds.size());
     for (Build build : builds) {
       build.fingerprint.write(out);
-      out.unsigned(build.warm).unsigned(build.controls).unsigned(build.seeders);
+      out.unsigned(build.warm).unsigned(build.handingOver);
+      out.unsigned(build.controls).unsigned(build.seeders);
       Figures known = build.figures;
       Fields.writeFlag(out, known != null);
       if (known != null) {

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.handover;
 
 import fleetwarm.hotspot.code.CompiledMethods;
 import fleetwarm.hotspot.code.Header;
+import fleetwarm.hotspot.install.Reliances;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
@@ -14,40 +15,65 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
+import java.util.BitSet;
 
 /** Looks up code of C2's by its number, whether it is shared or not, and in use or displaced. */
 final class OptimizedCode {
   private static final int MOST_METHODS = 512;
+  private static final int MOST_ROWS = 1 << 17;
+
+  /** A row has the number of some code, and then its address. */
+  private static final int ROW_BYTES = 16;
+
+  private static final int ADDRESS = 8;
 
   /** More than a {@code DeoptimizationScope} takes. */
   private static final int SCOPE_BYTES = Unpublished.DEOPTIMIZATION_SCOPE_BYTES;
 
   /** Our {@code NMethodClosure} has these behind the address of its one function. */
-  private static final int WANTED = 8;
+  private static final int NEXT = 8;
 
-  private static final int FOUND = 16;
+  private static final int LIMIT = 16;
 
-  private final long functions = Raw.allocate(Long.BYTES);
+  private final long rows = Raw.UNSAFE.allocateMemory((long) ROW_BYTES * MOST_ROWS);
+  private final long survey = surveying();
   private final long methods = Raw.allocate((long) Long.BYTES * MOST_METHODS);
   private final long list = listing();
   private final long deoptimize = deoptimizing();
+  private long end = rows;
 
-  OptimizedCode() {
-    Raw.UNSAFE.putLong(null, functions, VmCode.forMethods(visiting()));
+  /** Passes over the whole code cache. Only the code that is there now can be found afterwards. */
+  void survey() {
+    end = Native.run(survey, null, null, rows, rows + (long) ROW_BYTES * MOST_ROWS);
   }
 
   /**
-   * The {@link VmMethod#id} of its method, and of those that it has inlined. None if it is gone.
+   * The {@link VmMethod#id} of its method, and then of those that it has inlined, where one may
+   * come twice. None if it is gone.
    */
   long[] methodsIn(int compileId) {
-    long[] ids = new long[(int) Native.run(list, null, null, compileId, 0)];
+    long[] ids = new long[(int) Native.run(list, null, null, compileId, end)];
     Raw.UNSAFE.copyMemory(null, methods, ids, Raw.LONGS, (long) Long.BYTES * ids.length);
     return ids;
   }
 
   /** Takes it out of use, even in the frames that are running it. */
   void deoptimize(int compileId) {
-    Native.run(deoptimize, null, null, compileId, 0);
+    Native.run(deoptimize, null, null, compileId, end);
+  }
+
+  /** The numbers of all that was there at the last {@link #survey}, in rising order. */
+  int[] all() {
+    BitSet sorted = new BitSet();
+    for (long row = rows; row < end; row += ROW_BYTES) {
+      sorted.set(Raw.i4(row));
+    }
+    int[] compileIds = new int[sorted.cardinality()];
+    for (int i = 0, id = -1; i < compileIds.length; i++) {
+      id = sorted.nextSetBit(id + 1);
+      compileIds[i] = id;
+    }
+    return compileIds;
   }
 
   private long listing() {
@@ -55,13 +81,15 @@ final class OptimizedCode {
     Procedure p = vm.code;
     Label done = p.label();
     Word code = find(vm);
-    Word count = p.variable(Word.ZERO);
+    Word own = p.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), p.load(code, Header.METHOD));
+    p.store(Word.of(methods), 0, own);
+    Word count = p.variable(Word.ONE);
     Label next = p.label();
     Word listed = CompiledMethods.each(p, code, next, done);
     Word id = p.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), listed);
     p.store(p.add(p.shift(count, 3), methods), 0, id);
     p.set(count, p.add(count, 1));
-    p.jump(next);
+    p.jumpIf(count, Test.BELOW, Word.of(MOST_METHODS), next);
     p.mark(done);
     vm.give(count);
     return vm.finish();
@@ -78,33 +106,69 @@ final class OptimizedCode {
     return vm.finish();
   }
 
-  /** Gives 0 from the procedure if there is none. No code is freed until it blocks. */
+  /**
+   * Takes a number and the end of the rows. Gives 0 from the procedure if that code has gone. No
+   * code is freed until the procedure blocks.
+   */
   private Word find(VmProcedure vm) {
     Procedure p = vm.code;
-    Word visitor = p.buffer(FOUND + Long.BYTES);
-    p.store(visitor, 0, Word.of(functions));
-    p.store(visitor, WANTED, vm.a);
-    p.store(visitor, FOUND, Word.ZERO);
+    Label gone = p.label();
+    Label isMethod = p.label();
+    Word row = p.variable(Word.of(rows - ROW_BYTES));
+    Label next = p.here();
+    p.set(row, p.add(row, ROW_BYTES));
+    vm.giveIfZero(p.subtract(vm.b, row), Word.ZERO);
+    p.jumpIf(p.load(row, 0, 4), Test.UNEQUAL, vm.a, next);
+
+    Word code = p.load(row, ADDRESS);
+    Word found = p.variable(Word.ZERO);
     Word cache = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_LOCK)), 0);
     p.call(Libjvm.symbol(Unexported.MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK), cache);
-    p.call(Libjvm.symbol(Unexported.CODE_CACHE_NMETHODS_DO), visitor);
+    // Other code may have taken its place.
+    p.jumpIf(
+        p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), code), Test.UNEQUAL, code, gone);
+    VmCode.jumpIfMethod(p, code, isMethod);
+    p.jump(gone);
+    p.mark(isMethod);
+    p.jumpIf(p.load(code, Header.COMPILE_ID, 4), Test.UNEQUAL, vm.a, gone);
+    jumpUnlessOptimized(p, code, gone);
+    p.set(found, code);
+    p.mark(gone);
     p.call(Libjvm.symbol(Unexported.MUTEX_UNLOCK), cache);
-    Word code = p.load(visitor, FOUND);
-    vm.giveIfZero(code, Word.ZERO);
-    return code;
+    vm.giveIfZero(found, Word.ZERO);
+    return found;
   }
 
-  private static long visiting() {
+  /** Takes where the rows begin and must end, and gives where they do end. */
+  private static long surveying() {
+    VmProcedure vm = new VmProcedure();
+    Procedure p = vm.code;
+    Word visitor = p.buffer(LIMIT + Long.BYTES);
+    p.store(visitor, NEXT, vm.a);
+    p.store(visitor, LIMIT, vm.b);
+    Reliances.visitAllCode(p, visitor, addingRow());
+    vm.give(p.load(visitor, NEXT));
+    return vm.finish();
+  }
+
+  private static long addingRow() {
     Procedure p = new Procedure();
     Label done = p.label();
     Word visitor = p.argument(0);
     Word code = p.argument(1);
-    p.jumpIf(p.load(code, Header.COMPILE_ID, 4), Test.UNEQUAL, p.load(visitor, WANTED), done);
-    p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), done);
-    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol(Unexported.NMETHOD_IS_UNLOADING), code), 1), done);
-    p.store(visitor, FOUND, code);
+    jumpUnlessOptimized(p, code, done);
+    Word row = p.load(visitor, NEXT);
+    p.jumpIf(row, Test.EQUAL, p.load(visitor, LIMIT), done);
+    p.store(row, 0, p.load(code, Header.COMPILE_ID, 4), 4);
+    p.store(row, ADDRESS, code);
+    p.store(visitor, NEXT, p.add(row, ROW_BYTES));
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();
+  }
+
+  private static void jumpUnlessOptimized(Procedure p, Word code, Label target) {
+    p.jumpIf(p.load(code, Header.LEVEL, 1), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), target);
+    Reliances.jumpIfUnloading(p, code, target);
   }
 }

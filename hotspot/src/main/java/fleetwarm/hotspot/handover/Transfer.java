@@ -106,9 +106,7 @@ final class Transfer {
   long costNs(List<Integer> group, Vm vm) {
     List<VmMethod> members = membersOf(group, vm);
     boolean servesAny = false;
-    long costNs = 0;
     for (VmMethod method : members) {
-      costNs += METHOD_NS + BYTE_NS * method.codeSize();
       servesAny = servesAny || shared.serves(method.id());
     }
     if (!servesAny) {
@@ -118,8 +116,16 @@ final class Transfer {
     int cycle = Recursions.longestAmong(members);
     return (cycle == 0 || (cycle <= LONGEST_CYCLE && isHandicapped(group, vm)))
             && Descents.allowHandOvers()
-        ? costNs
+        ? costOfNs(members)
         : NEVER;
+  }
+
+  private static long costOfNs(List<VmMethod> members) {
+    long costNs = 0;
+    for (VmMethod method : members) {
+      costNs += METHOD_NS + BYTE_NS * method.codeSize();
+    }
+    return costNs;
   }
 
   /** Returns the id of the method whose code is the group's first, or 0 if that was not moved. */
@@ -129,7 +135,35 @@ final class Transfer {
       return 0;
     }
     spentNs += costNs;
-    List<VmMethod> members = membersOf(group, vm);
+    return move(group, membersOf(group, vm));
+  }
+
+  /** Moves code if it is still in use, whether it is shared or not. Returns its estimated cost. */
+  long moveAlone(int compileId, Vm vm) {
+    List<VmMethod> members = membersOf(List.of(compileId), vm);
+    if (members.isEmpty() || shared.optimizedCodeOf(members.getFirst().id()) != compileId) {
+      return 0;
+    }
+    move(List.of(compileId), members);
+    return costOfNs(members);
+  }
+
+  /** Call it before asking about code that may have been made since the last call. */
+  void survey() {
+    optimized.survey();
+  }
+
+  /** The numbers of all of C2's code at the last survey, shared or not, the oldest first. */
+  int[] allCode() {
+    return optimized.all();
+  }
+
+  /** Tells whether C1 has been asked for each method that was moved. */
+  boolean isIdle() {
+    return heads.isEmpty();
+  }
+
+  private long move(List<Integer> group, List<VmMethod> members) {
     long first = 0;
     for (VmMethod method : members) {
       int code = shared.optimizedCodeOf(method.id());

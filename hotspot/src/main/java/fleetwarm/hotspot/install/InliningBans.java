@@ -32,7 +32,7 @@ public final class InliningBans {
     return isNew;
   }
 
-  static void liftAll() {
+  public static void liftAll() {
     if (size > 0) {
       Native.run(Lifting.PROCEDURE, null, null, ids, ids + (long) Long.BYTES * size);
       size = 0;

@@ -100,7 +100,7 @@ public final class Reliances {
   }
 
   /** Has a function called with the visitor and each compiled method. It sets the first word. */
-  static void visitAllCode(Procedure p, Word visitor, long function) {
+  public static void visitAllCode(Procedure p, Word visitor, long function) {
     long functions = Raw.allocate(Long.BYTES);
     Raw.UNSAFE.putLong(null, functions, VmCode.forMethods(function));
     p.store(visitor, 0, Word.of(functions));
@@ -110,7 +110,7 @@ public final class Reliances {
     p.call(InstallProcedure.UNLOCK, cache);
   }
 
-  static void jumpIfUnloading(Procedure p, Word code, Label target) {
+  public static void jumpIfUnloading(Procedure p, Word code, Label target) {
     p.jumpUnlessZero(
         p.low(p.call(Libjvm.symbol(Unexported.NMETHOD_IS_UNLOADING), code), 1), target);
   }

@@ -39,6 +39,10 @@ final class Measuring {
     return lottery.isControl() && !options.seed;
   }
 
+  boolean handsOver() {
+    return reporter != null && reporter.handsOver() && !options.seed;
+  }
+
   private Reporter start() {
     WorkCount work = new WorkCount(options.evidence.counterCommand(instance.java()));
     Reporter made = new Reporter(options.configFor(build), work, instance.startNs, instance.log);

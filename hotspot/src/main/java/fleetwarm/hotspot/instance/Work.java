@@ -38,6 +38,7 @@ final class Work implements Monitor.Source {
   private final @Nullable Volunteer volunteer;
   private boolean hasSatOut;
   private boolean isControl;
+  private boolean handsOver;
 
   Work(
       Instance instance,
@@ -134,6 +135,12 @@ final class Work implements Monitor.Source {
       instance.log.println(
           "fleetwarm: this instance was drawn as a control, and takes no shared code. See 'fleetwarm savings', or give --controls 0.");
     }
+    if (!handsOver && measuring.handsOver() && role instanceof Receiver receiver) {
+      handsOver = true;
+      receiver.handAllOver();
+      instance.log.println(
+          "fleetwarm: this build's shared code is slower than plain java's, so this instance hands it over to its own compilers. See 'fleetwarm savings'.");
+    }
   }
 
   private boolean goesOn() {
@@ -175,12 +182,15 @@ final class Work implements Monitor.Source {
     role.sharing().addStatistics(statistics);
     role.addStatistics(statistics);
     statistics.put("control", isControl ? 1 : 0);
+    statistics.put("hands_all_over", handsOver ? 1 : 0);
   }
 
   @Override
   public String whyCold(Map<String, Number> statistics) {
     if (isControl) {
       return Census.CONTROL;
+    } else if (handsOver) {
+      return Census.HANDS_OVER;
     }
     return seeds
         ? standing.inCensus()

@@ -2,10 +2,8 @@ package fleetwarm.hotspot.measure;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.MeasurementSender;
-import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.CpuTime;
-import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.protocol.Measurement;
 import fleetwarm.protocol.Measurement.Group;
 import java.io.IOException;
@@ -22,7 +20,6 @@ public final class Reporter implements Runnable {
   /** A service that boots has no count of its requests yet. */
   private static final long SILENT_MS = 300_000;
 
-  private final long compilingNs = Libjvm.symbol(Unexported.COMPILE_BROKER_TOTAL_COMPILATION_TICKS);
   private final long id = new Random().nextLong();
   private final Meter meter = new Meter();
   private final Callable<CacheClient.Config> config;
@@ -31,6 +28,7 @@ public final class Reporter implements Runnable {
   private final PrintStream log;
   private volatile Group group = Group.WARM;
   private volatile @Nullable MeasurementSender sender;
+  private volatile boolean handsOver;
   private volatile boolean closed;
   private long kind;
   private boolean hasWarned;
@@ -47,6 +45,11 @@ public final class Reporter implements Runnable {
   /** Any thread may call this. */
   public void reportAs(Group own) {
     group = own;
+  }
+
+  /** Whether the nodes have ever advised the instance to hand over. Any thread may ask. */
+  public boolean handsOver() {
+    return handsOver;
   }
 
   @Override
@@ -73,7 +76,10 @@ public final class Reporter implements Runnable {
     Measurement.Window window = reading == null ? null : meter.advance(reading);
     if (window != null) {
       MeasurementSender open = sender != null ? sender : connect();
-      open.send(new Measurement(id, group, kind, ageMs(), meter.lostMs(), window));
+      Group own = group == Group.WARM && handsOver ? Group.HANDING_OVER : group;
+      if (open.send(new Measurement(id, own, kind, ageMs(), meter.lostMs(), window))) {
+        handsOver = true;
+      }
     }
   }
 
@@ -81,7 +87,7 @@ public final class Reporter implements Runnable {
     try {
       long done = work.read();
       long cpuMs = CpuTime.ofProcessNs() / NS_PER_MS;
-      return new Meter.Reading(ageMs(), cpuMs, Native.call(compilingNs, 0, 0, 0) / NS_PER_MS, done);
+      return new Meter.Reading(ageMs(), cpuMs, VmCompilers.timeNs() / NS_PER_MS, done);
     } catch (IOException e) {
       if (!hasWarned && ageMs() > SILENT_MS) {
         hasWarned = true;

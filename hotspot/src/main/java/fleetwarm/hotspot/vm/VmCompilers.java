@@ -25,6 +25,11 @@ public final class VmCompilers {
 
   private VmCompilers() {}
 
+  /** How long all compiles so far have taken, by the wall clock. */
+  public static long timeNs() {
+    return Native.call(Libjvm.symbol(Unexported.COMPILE_BROKER_TOTAL_COMPILATION_TICKS), 0, 0, 0);
+  }
+
   /**
    * Queues a method for one of HotSpot's levels, however cold it is, unless that level's compiler
    * is turned off. Its class must be linked.

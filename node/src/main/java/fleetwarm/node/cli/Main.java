@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       ExpireCommand.class,
       PinCommand.Pin.class,
       PinCommand.Unpin.class,
+      ReseedCommand.class,
       RevokeCommand.class,
       KeygenCommand.class
     })

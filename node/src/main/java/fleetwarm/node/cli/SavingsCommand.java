@@ -7,6 +7,7 @@ import com.google.gson.GsonBuilder;
 import fleetwarm.client.CacheAdmin;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Repair;
 import fleetwarm.protocol.Savings;
 import fleetwarm.protocol.Savings.Estimate;
 import fleetwarm.protocol.Savings.Figures;
@@ -42,7 +43,9 @@ final class SavingsCommand implements Callable<Integer> {
       String service,
       List<String> names,
       String verdict,
+      String repair,
       int warm,
+      int handingOver,
       int controls,
       int seeders,
       @Nullable Figures figures) {}
@@ -84,7 +87,7 @@ final class SavingsCommand implements Callable<Integer> {
     } else if (rows.isEmpty()) {
       out.println("No instance has reported. A build of under 100 instances needs --controls.");
     } else {
-      rows.forEach(row -> print(row, out));
+      builds.forEach(build -> print(rowOf(build, measured), build.notes().repair(), out));
     }
     out.flush();
     return 0;
@@ -107,20 +110,22 @@ final class SavingsCommand implements Callable<Integer> {
   private static Row rowOf(NodeStatus.Build build, Map<Hash, Savings.Build> measured) {
     Hash fingerprint = build.fingerprint();
     Savings.Build savings =
-        measured.getOrDefault(fingerprint, new Savings.Build(fingerprint, 0, 0, 0, null));
+        measured.getOrDefault(fingerprint, new Savings.Build(fingerprint, 0, 0, 0, 0, null));
     Figures figures = savings.figures();
     return new Row(
         fingerprint.toString(),
         build.service(),
         build.notes().names(),
         figures == null ? "unknown" : figures.isSlow() ? "slow" : "ok",
+        build.notes().repair().stage().label(),
         savings.warm(),
+        savings.handingOver(),
         savings.controls(),
         savings.seeders(),
         figures);
   }
 
-  private static void print(Row row, PrintWriter out) {
+  private static void print(Row row, Repair repair, PrintWriter out) {
     out.printf(
         "%.16s%s: %s, by %d warm instances, %d controls and %d seeders%n",
         row.fingerprint(),
@@ -129,6 +134,10 @@ final class SavingsCommand implements Callable<Integer> {
         row.warm(),
         row.controls(),
         row.seeders());
+    RepairWords.of(repair).ifPresent(words -> out.println("  " + words));
+    if (row.handingOver() > 0) {
+      out.println("  " + row.handingOver() + " of the warm instances hand over, or have done so.");
+    }
     Figures figures = row.figures();
     if (figures == null) {
       out.println("  It takes five settled controls, and five warm instances with a like load.");

@@ -62,6 +62,7 @@ final class StatusCommand implements Callable<Integer> {
       printNodes(survey, out);
       printBuilds(survey.builds(), out);
       printFleets(fleets, survey, out);
+      printRepairs(survey.builds(), out);
       survey.warnings().forEach(warning -> out.println("Warning: " + warning + "."));
     }
     out.flush();
@@ -183,6 +184,13 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  private static void printRepairs(List<Build> builds, PrintWriter out) {
+    for (Build build : builds) {
+      RepairWords.of(build.notes().repair())
+          .ifPresent(words -> out.println(Survey.title(build) + ": " + words));
+    }
+  }
+
   private static JsonObject toJson(Fleet fleet) {
     JsonObject json = new JsonObject();
     json.addProperty("fingerprint", fleet.fingerprint().toString());
@@ -251,6 +259,7 @@ final class StatusCommand implements Callable<Integer> {
       json.addProperty("seeded_percent", build.notes().seededPercent());
       json.addProperty("pinned", build.notes().pinned());
       json.addProperty("revoked", build.notes().revoked());
+      json.addProperty("repair", build.notes().repair().stage().label());
       if (build.bytes() > 0) {
         json.addProperty("last_used", Instant.ofEpochMilli(build.lastUsedEpochMs()).toString());
       }

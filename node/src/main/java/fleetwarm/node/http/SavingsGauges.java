@@ -2,6 +2,7 @@ package fleetwarm.node.http;
 
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Repair;
 import fleetwarm.protocol.Savings;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.HashMap;
@@ -15,12 +16,15 @@ final class SavingsGauges {
     Gauge gauge(String name, String help, String... labels);
   }
 
+  private static final String UNKNOWN = "unknown";
+
   private final Gauge instances;
   private final Gauge slow;
   private final Gauge speed;
   private final Gauge start;
   private final Gauge parts;
   private final Gauge net;
+  private final Gauge repair;
 
   SavingsGauges(Maker maker) {
     instances = make(maker, "measured_instances", "Instances that report their speed.", "group");
@@ -28,6 +32,7 @@ final class SavingsGauges {
     start = make(maker, "start_saved_seconds", "CPU time that a warm start saves.", "bound");
     parts = make(maker, "saved_cores", "The parts of net_saved_cores.", "part");
     net = make(maker, "net_saved_cores", "Cores that shared code saves in all.", "bound");
+    repair = make(maker, "repair", "1 for the stage that its repair is in.", "stage");
     slow = maker.gauge("build_slow", "1 if it is surely slower than plain.", "service", "build");
   }
 
@@ -36,17 +41,29 @@ final class SavingsGauges {
   }
 
   void set(Savings savings, List<NodeStatus.Build> builds) {
-    List.of(instances, slow, speed, start, parts, net).forEach(Gauge::clear);
+    List.of(instances, slow, speed, start, parts, net, repair).forEach(Gauge::clear);
     Map<Hash, String> services = new HashMap<>();
-    builds.forEach(build -> services.put(build.fingerprint(), FleetGauge.serviceOf(build)));
-    for (Savings.Build build : savings.builds()) {
-      String service = services.getOrDefault(build.fingerprint(), "");
-      set(build, service.isEmpty() ? "unknown" : service, "%.16s".formatted(build.fingerprint()));
+    for (NodeStatus.Build build : builds) {
+      String service =
+          FleetGauge.serviceOf(build).isEmpty() ? UNKNOWN : FleetGauge.serviceOf(build);
+      services.put(build.fingerprint(), service);
+      Repair.Stage stage = build.notes().repair().stage();
+      if (stage != Repair.Stage.NONE) {
+        repair.labelValues(service, labelOf(build.fingerprint()), stage.label()).set(1);
+      }
     }
+    for (Savings.Build build : savings.builds()) {
+      set(build, services.getOrDefault(build.fingerprint(), UNKNOWN), labelOf(build.fingerprint()));
+    }
+  }
+
+  private static String labelOf(Hash build) {
+    return "%.16s".formatted(build);
   }
 
   private void set(Savings.Build counts, String service, String build) {
     instances.labelValues(service, build, "warm").set(counts.warm());
+    instances.labelValues(service, build, "handing_over").set(counts.handingOver());
     instances.labelValues(service, build, "control").set(counts.controls());
     instances.labelValues(service, build, "seeder").set(counts.seeders());
     Savings.Figures figures = counts.figures();

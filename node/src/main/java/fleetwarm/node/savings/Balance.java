@@ -6,7 +6,6 @@ import fleetwarm.protocol.Measurement.Group;
 import fleetwarm.protocol.Savings;
 import fleetwarm.protocol.Savings.Estimate;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 
 /** Turns a build's {@link Verdict} into cores, over the lives of the instances that run now. */
 final class Balance {
@@ -24,14 +23,19 @@ final class Balance {
 
   Savings.Build of(Hash build) {
     return new Savings.Build(
-        build, warm, controls, seeders, Verdict.of(all).map(this::figures).orElse(null));
+        build,
+        warm,
+        count(Group.HANDING_OVER),
+        controls,
+        seeders,
+        Verdict.of(all).map(this::figures).orElse(null));
   }
 
   private Savings.Figures figures(Verdict verdict) {
-    double ageS = Math.max(1, sample(Group.WARM, each -> each.ageMs() / 1e3).mean());
-    double warmCores = warm * sample(Group.WARM, Balance::cores).mean();
-    double seederS = sample(Group.SEEDER, each -> each.lostMs() / 1e3).median();
-    double plainS = sample(Group.CONTROL, each -> each.lostMs() / 1e3).mean();
+    double ageS = Math.max(1, Sample.of(all, Group.WARM, each -> each.ageMs() / 1e3).mean());
+    double warmCores = warm * Sample.of(all, Group.WARM, Balance::cores).mean();
+    double seederS = Sample.of(all, Group.SEEDER, each -> each.lostMs() / 1e3).median();
+    double plainS = Sample.of(all, Group.CONTROL, each -> each.lostMs() / 1e3).mean();
     double seederCores = seeders * Math.max(0, seederS - plainS) / ageS;
     Estimate speed = verdict.speed();
     Estimate start = verdict.startSeconds();
@@ -50,12 +54,7 @@ final class Balance {
   }
 
   private int count(Group group) {
-    return (int) all.stream().filter(each -> each.group() == group).count();
-  }
-
-  private Sample sample(Group group, ToDoubleFunction<Measurement> figure) {
-    return new Sample(
-        all.stream().filter(each -> each.group() == group).mapToDouble(figure).toArray());
+    return (int) all.stream().filter(each -> each.countsAs(group)).count();
   }
 
   static double cores(Measurement instance) {

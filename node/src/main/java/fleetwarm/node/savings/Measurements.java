@@ -7,6 +7,7 @@ import fleetwarm.protocol.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Each running instance's latest measurement. One counts until two more should have come. */
@@ -17,7 +18,11 @@ public final class Measurements {
 
   private record Instance(Hash build, long id) {}
 
-  private record Kept(Hash build, Measurement measurement, long untilMs) {}
+  private record Kept(Hash build, Measurement measurement, long heardAtMs) {
+    long untilMs() {
+      return heardAtMs + 2 * Measurement.gapMsAt(measurement.ageMs()) + SLACK_MS;
+    }
+  }
 
   private final Map<String, Map<Instance, Kept>> byOwner = new ConcurrentHashMap<>();
   private final long most;
@@ -35,8 +40,7 @@ public final class Measurements {
     Map<Instance, Kept> latest =
         byOwner.computeIfAbsent(Scope.ownerOf(build), owner -> new ConcurrentHashMap<>());
     if (latest.containsKey(instance) || latest.size() < free()) {
-      long untilMs = nowMs + 2 * Measurement.gapMsAt(measurement.ageMs()) + SLACK_MS;
-      latest.put(instance, new Kept(build, measurement, untilMs));
+      latest.put(instance, new Kept(build, measurement, nowMs));
     }
   }
 
@@ -48,17 +52,22 @@ public final class Measurements {
     byOwner.values().forEach(latest -> latest.values().removeIf(kept -> kept.untilMs() < nowMs));
   }
 
+  /** Each measurement has the age that its instance has now. */
+  public Map<Hash, List<Measurement>> byBuild(long nowMs) {
+    return byBuild(Scope.ALL, kept -> kept.measurement().after(nowMs - kept.heardAtMs()));
+  }
+
   public Savings savings(Scope scope) {
-    Map<Hash, List<Measurement>> byBuild =
-        byOwner.values().stream()
-            .flatMap(latest -> latest.values().stream())
-            .filter(kept -> scope.admits(kept.build()))
-            .collect(
-                Collectors.groupingBy(
-                    Kept::build, Collectors.mapping(Kept::measurement, Collectors.toList())));
     return new Savings(
-        byBuild.entrySet().stream()
+        byBuild(scope, Kept::measurement).entrySet().stream()
             .map(build -> new Balance(build.getValue()).of(build.getKey()))
             .toList());
+  }
+
+  private Map<Hash, List<Measurement>> byBuild(Scope scope, Function<Kept, Measurement> form) {
+    return byOwner.values().stream()
+        .flatMap(latest -> latest.values().stream())
+        .filter(kept -> scope.admits(kept.build()))
+        .collect(Collectors.groupingBy(Kept::build, Collectors.mapping(form, Collectors.toList())));
   }
 }

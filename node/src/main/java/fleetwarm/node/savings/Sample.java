@@ -1,6 +1,10 @@
 package fleetwarm.node.savings;
 
+import fleetwarm.protocol.Measurement;
+import fleetwarm.protocol.Measurement.Group;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /** Values of which the highest and the lowest fifth are trimmed, so that a few may be anything. */
 final class Sample {
@@ -14,6 +18,12 @@ final class Sample {
     sorted = values.clone();
     Arrays.sort(sorted);
     trimmed = sorted.length / LEAST;
+  }
+
+  /** Of the instances in one group. */
+  static Sample of(List<Measurement> all, Group group, ToDoubleFunction<Measurement> figure) {
+    return new Sample(
+        all.stream().filter(each -> each.countsAs(group)).mapToDouble(figure).toArray());
   }
 
   int size() {

@@ -72,7 +72,7 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
 
   private static List<Measurement> settled(Collection<Measurement> all, Group group) {
     return all.stream()
-        .filter(each -> each.group() == group && each.window().isSettled())
+        .filter(each -> each.countsAs(group) && each.window().isSettled())
         .filter(each -> each.window().cpuMs() > 0 && each.window().work() > 0)
         .limit(MOST)
         .toList();

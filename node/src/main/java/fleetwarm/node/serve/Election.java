@@ -2,6 +2,7 @@ package fleetwarm.node.serve;
 
 import fleetwarm.protocol.Answer.Casting;
 import fleetwarm.protocol.Answer.Casting.Verdict;
+import fleetwarm.protocol.Repair;
 import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Stance;
 import java.util.HashMap;
@@ -55,6 +56,7 @@ final class Election {
   private int reports;
   private long reportedAtMs;
   private int rounds;
+  private int wantedRound;
   private long reseedsAtMs = Long.MIN_VALUE;
 
   /**
@@ -112,6 +114,11 @@ final class Election {
     }
   }
 
+  /** Has the next start open a round for a {@link Repair#request}, unless one has been opened. */
+  void reseed(int request) {
+    wantedRound = Math.max(wantedRound, Round.firstFor(request));
+  }
+
   boolean hasGivenUp() {
     return losses.areTooMany();
   }
@@ -163,7 +170,7 @@ final class Election {
       rounds = Math.max(rounds, 1);
       if (callsForARound(nowMs)) {
         List.copyOf(places.keySet()).forEach(this::dismiss);
-        count(rounds + 1, nowMs);
+        count(Math.max(rounds + 1, wantedRound), nowMs);
         takesRunning = false;
       } else if (!isOpen && !hasCode) {
         // After a restart it cannot know whether the other seeder was lost, and no start may come.
@@ -237,7 +244,8 @@ final class Election {
   }
 
   private boolean callsForARound(long nowMs) {
-    return reports == REPORTS && !isBusy() && nowMs >= reseedsAtMs && losses.allowAnother(nowMs);
+    boolean isLacking = reports == REPORTS && nowMs >= reseedsAtMs;
+    return (isLacking || rounds < wantedRound) && !isBusy() && losses.allowAnother(nowMs);
   }
 
   private boolean isBusy() {

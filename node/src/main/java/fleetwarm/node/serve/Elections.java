@@ -29,6 +29,7 @@ final class Elections {
   private final Revocations revocations;
   private final Readings readings;
   private final NoteReader notes;
+  private final Repairs repairs;
 
   /** The one that was used last comes last. */
   private final Map<Contest, Election> elections = new LinkedHashMap<>(16, 0.75f, true);
@@ -37,7 +38,13 @@ final class Elections {
   private volatile long beatAtMs;
   private volatile long listensUntilMs = Long.MIN_VALUE;
 
-  Elections(Workshop shop, Revocations revocations, Readings readings, NoteReader notes) {
+  Elections(
+      Workshop shop,
+      Revocations revocations,
+      Readings readings,
+      NoteReader notes,
+      Repairs repairs) {
+    this.repairs = repairs;
     this.notes = notes;
     this.readings = readings;
     this.shop = shop;
@@ -120,6 +127,8 @@ final class Elections {
       if (noted.number() > election.round().number() && contest.hasCode(shop.shelf())) {
         election.learn(noted, shop.nowMs());
       }
+      election.reseed(told.repair().request());
+      tellRepairs(contest, election.round());
       Answer answer =
           election.hear(
               bid,
@@ -161,15 +170,22 @@ final class Elections {
 
   private void store(Contest contest, Election election, Scope scope, Replica replica) {
     Round stamped = contest.stamped(shop.shelf());
-    long number;
+    Round round;
     synchronized (election) {
       election.learn(stamped, shop.nowMs());
-      number = election.round().number();
+      round = election.round();
     }
-    if (number > stamped.number()) {
+    if (round.number() > stamped.number()) {
+      tellRepairs(contest, round);
       // If that is refused, the seeder's next word brings another try.
-      Stamps.alone(contest.build(), scope, contest.topic(), number)
+      Stamps.alone(contest.build(), scope, contest.topic(), round.number())
           .ifPresent(publish -> replica.publish(publish, answer -> {}));
+    }
+  }
+
+  private void tellRepairs(Contest contest, Round round) {
+    if (round.isDone() && round.request() > 0) {
+      repairs.seeded(contest.build(), round.request());
     }
   }
 

@@ -49,7 +49,8 @@ final class Printing {
     later(
         () -> {
           int places = shop.room().budgets.planPlaces();
-          PackPlan plan = PackPlan.of(shop.shelf(), build.id(), reports.ranking(), places);
+          PackPlan plan =
+              PackPlan.of(shop.shelf(), build.id(), reports.ranking(shop.shelf()), places);
           digest = plan.digest();
           if (served.equals(OptionalLong.of(digest))) {
             edition.close();

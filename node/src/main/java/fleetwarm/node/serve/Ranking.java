@@ -56,8 +56,14 @@ final class Ranking {
 
   private final String cohort;
   private final Tallies tallies;
+  private final long reseedArrival;
 
-  Ranking(String cohort, Tallies tallies) {
+  /**
+   * @param reseedArrival the {@link Listing#arrival} of the latest call to seed the build again, or
+   *     -1. What the cohort has published since then comes first.
+   */
+  Ranking(String cohort, Tallies tallies, long reseedArrival) {
+    this.reseedArrival = reseedArrival;
     this.cohort = cohort;
     this.tallies = tallies;
   }
@@ -74,8 +80,12 @@ final class Ranking {
           listings.sort(Comparator.comparing(listing -> !isOfCohort(listing)));
           variants.add(new Variant(listings, isOfCohort(listings.get(0)), tallies.of(id)));
         });
-    variants.sort(BEST_FIRST);
+    variants.sort(Comparator.comparing(this::isReseeded).reversed().thenComparing(BEST_FIRST));
     return variants;
+  }
+
+  private boolean isReseeded(Variant variant) {
+    return reseedArrival >= 0 && variant.ofCohort() && variant.arrival() > reseedArrival;
   }
 
   /** The one to four variants of a routine that go in a pack, the best first. */

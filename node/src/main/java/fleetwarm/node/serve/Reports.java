@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Request.Outcome;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,8 +39,8 @@ final class Reports {
     version.incrementAndGet();
   }
 
-  Ranking ranking() {
-    return new Ranking(cohort, tallies.of(build, cohort));
+  Ranking ranking(Shelf shelf) {
+    return new Ranking(cohort, tallies.of(build, cohort), Repairs.arrivalOfRequest(shelf, build));
   }
 
   /** Grows with every report. */

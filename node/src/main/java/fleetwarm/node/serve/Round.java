@@ -1,10 +1,12 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.protocol.Repair;
+
 /**
  * What must outlast a node of one cohort's seeding. It is stored as one number that only grows, so
  * the highest that any node has written counts.
  *
- * @param count how many rounds have begun
+ * @param count how many rounds have begun, unless it has leapt to {@link #firstFor} a request
  * @param bar once a seeder is done, the lack that instances must exceed
  * @param losses until then, how many seeders were replaced
  * @param deaths how many of those had ended without a word
@@ -12,6 +14,7 @@ package fleetwarm.node.serve;
 record Round(int count, boolean isDone, int bar, int losses, int deaths) {
   static final Round NONE = open(0, 0, 0);
 
+  private static final int REQUEST_SHIFT = Integer.SIZE - 2 - Repair.REQUEST_BITS;
   private static final int LOSS_BITS = 16;
   private static final int MOST_LOSSES = Short.MAX_VALUE;
 
@@ -21,6 +24,16 @@ record Round(int count, boolean isDone, int bar, int losses, int deaths) {
 
   static Round done(int count, int bar) {
     return new Round(count, true, bar, 0, 0);
+  }
+
+  /** The count of the round that meets a {@link Repair#request}. Those in between are skipped. */
+  static int firstFor(int request) {
+    return request << REQUEST_SHIFT;
+  }
+
+  /** The latest request that this round or an earlier one is for. */
+  int request() {
+    return count >> REQUEST_SHIFT;
   }
 
   static Round of(long number) {

@@ -25,7 +25,6 @@ import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
-import fleetwarm.protocol.Savings;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.List;
@@ -71,6 +70,7 @@ public final class Service {
   private final Readings relayed;
   private final Attendance attendance = new Attendance();
   private final Measurements measurements = new Measurements(Runtime.getRuntime().maxMemory());
+  private final Repairs repairs;
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
   private final Semaphore chunkRoom = new Semaphore(MAX_CHUNKS);
@@ -96,7 +96,8 @@ public final class Service {
     hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());
     scrapes = new Readings(shop.workers(), MAX_SCRAPES, shop.log());
     relayed = new Readings(shop.workers(), MAX_FETCHES, shop.log());
-    elections = new Elections(shop, revocations, readings, notes);
+    repairs = new Repairs(shop, measurements, wallClock);
+    elections = new Elections(shop, revocations, readings, notes, repairs);
     forebears = new Forebears(shop.shelf(), notes);
     stocker = new PackStocker(shop, usage, revocations, channels.tallies);
     warmUp = new WarmUp(shop, usage, channels);
@@ -109,6 +110,9 @@ public final class Service {
     pacer.beat();
     shop.replica().withStore(store -> pacer.noteStore(store.bytes(), 0));
     elections.beat(standing.get().isReady());
+    if (standing.get().isReady()) {
+      repairs.beat();
+    }
     if (standing.get().serves()) {
       warmUp.advance();
     }
@@ -223,7 +227,7 @@ public final class Service {
     if (shop.shelf().build(request.fingerprint()).entries() > 0) {
       measurements.add(request.fingerprint(), request.measurement(), shop.nowMs());
     }
-    reply.answer(new Savings(List.of()));
+    reply.answer(repairs.advise(request.fingerprint(), request.measurement()));
   }
 
   private void members(Request.Members request, Reply reply) {
@@ -388,7 +392,11 @@ public final class Service {
   private Answer.Found byRoutine(Request.FetchRoutine fetch) {
     Channel channel = channels.of(fetch.fingerprint(), fetch.cohort());
     return Fetch.byRoutine(
-        shop.shelf(), channel.build, fetch.routine(), channel.reports.ranking(), fetch.limit());
+        shop.shelf(),
+        channel.build,
+        fetch.routine(),
+        channel.reports.ranking(shop.shelf()),
+        fetch.limit());
   }
 
   private void fetch(Hash build, Function<View, Answer> read, Reply reply) {

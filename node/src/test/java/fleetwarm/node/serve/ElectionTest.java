@@ -44,6 +44,42 @@ class ElectionTest {
   }
 
   @Test
+  void reseed_ofASeededBuild_takesTwoLaterStartsOnce() {
+    forEachSeed(
+        sim -> {
+          sim.writesStamps = true;
+          tell(sim, later(sim, 50), Stance.DONE, 0);
+          for (int request : List.of(1, 2, 4)) {
+            int before = sim.seeders().size();
+            sim.request = request;
+            sim.run(MINUTE_MS);
+            assertThat(sim.seeders()).hasSize(before);
+            List<Instance> again = later(sim, 50);
+            assertThat(again).hasSize(2);
+            tell(sim, again, Stance.DONE, 0);
+            IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+            sim.run(MINUTE_MS);
+            later(sim, 50);
+            sim.run(MINUTE_MS);
+            assertThat(sim.seeders()).hasSize(before + 2);
+          }
+        });
+  }
+
+  @Test
+  void reseed_duringARound_waitsForItsEnd() {
+    forEachSeed(
+        sim -> {
+          sim.writesStamps = true;
+          List<Instance> first = later(sim, 50);
+          sim.request = 2;
+          assertThat(later(sim, 50)).isEmpty();
+          tell(sim, first, Stance.DONE, 0);
+          assertThat(later(sim, 50)).hasSize(2);
+        });
+  }
+
+  @Test
   void herd_quickNodes_twoSeedWithinASecond() {
     forEachSeed(
         sim -> {

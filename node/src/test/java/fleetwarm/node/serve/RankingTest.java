@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class RankingTest {
   private final Tallies tallies = new Tallies(null);
   private final List<Listing> routine = new ArrayList<>();
+  private long reseedArrival = -1;
 
   @Test
   void choose_noReports_leavesOtherCohortsOut() {
@@ -67,6 +68,19 @@ class RankingTest {
   }
 
   @Test
+  void choose_seededAgain_putsTheNewCodeBeforeTheTrusted() {
+    publish(1, "ours", 2);
+    report(1, true, 1_000);
+    reseedArrival = routine.size() - 1;
+    publish(2, "theirs", 1);
+    assertThat(chosen()).containsExactly(1L);
+    publish(3, "ours", 1);
+    assertThat(chosen()).startsWith(3L);
+    report(3, true, 3);
+    assertThat(chosen()).containsExactly(3L);
+  }
+
+  @Test
   void tallies_savedAndLoaded_areTheSame() {
     report(-7, true, 3);
     report(-7, false, 2);
@@ -95,7 +109,7 @@ class RankingTest {
   }
 
   private List<Long> chosen() {
-    return new Ranking("ours", tallies)
+    return new Ranking("ours", tallies, reseedArrival)
         .choose(routine).stream().map(variant -> variant.first().variant()).toList();
   }
 }

@@ -81,6 +81,7 @@ final class SimElection {
       int rank = Elections.rank(bid, node, Arrays.asList(isInTouch));
       if (!bid.stance().isOfASeeder()) {
         nodes[node].learn(Round.of(stamps[node]), nowMs);
+        nodes[node].reseed(request);
       }
       Casting answer = nodes[node].hear(bid, rank, () -> hasCode, nowMs);
       if (bid.stance().isOfASeeder() && hasCode) {
@@ -130,6 +131,9 @@ final class SimElection {
 
   /** Otherwise every write of a round is refused, so that no test passes by the store's help. */
   boolean writesStamps;
+
+  /** The build's latest call to be seeded again. */
+  int request;
 
   boolean hasCode;
   long nowMs;

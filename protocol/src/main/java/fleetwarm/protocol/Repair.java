@@ -1,0 +1,64 @@
+package fleetwarm.protocol;
+
+import java.util.Locale;
+
+/**
+ * How far the repair of a build has come. It is stored as a {@link Note} whose number only grows,
+ * so the highest that a node or an operator has written counts.
+ *
+ * @param generation how often an operator's request to seed again has been met
+ * @param sinceS when the stage began, in seconds of the epoch
+ */
+public record Repair(int generation, Stage stage, long sinceS) {
+  /** Each {@link #request} is below 2 to this power. */
+  public static final int REQUEST_BITS = 15;
+
+  private static final int LAST_GENERATION = (1 << (REQUEST_BITS - 1)) - 2;
+  private static final int TIME_BITS = 40;
+  private static final int STAGE_BITS = 3;
+
+  /** The order is part of the format. */
+  public enum Stage {
+    /** Nothing is known against the build's code. */
+    NONE,
+    /** It was found slow. Its instances hand over, and its next starts seed it again. */
+    SLOW,
+    /** Then it was seeded again. Those that have started since keep their code. */
+    RESEEDED,
+    /** Those were slow as well, so all its instances hand over. */
+    STAYS_SLOW,
+    /** An operator has asked that its next starts seed it again. */
+    RESEED_ASKED;
+
+    /** As in JSON and the metrics. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Any number stands for some state. */
+  public static Repair of(long number) {
+    Stage[] stages = Stage.values();
+    int stage = (int) (number >>> TIME_BITS) & ((1 << STAGE_BITS) - 1);
+    return new Repair(
+        (int) Math.min(number >>> (TIME_BITS + STAGE_BITS), LAST_GENERATION),
+        stages[Math.min(stage, stages.length - 1)],
+        number & ((1L << TIME_BITS) - 1));
+  }
+
+  public Note note() {
+    long step = (long) generation << STAGE_BITS | stage.ordinal();
+    return new Note(Note.Kind.REPAIR, "", step << TIME_BITS | sinceS);
+  }
+
+  /** The state that follows this one. Whatever follows an operator's request is a new beginning. */
+  public Repair then(Stage next, long nowS) {
+    boolean beginsAnew = stage == Stage.RESEED_ASKED && next != Stage.RESEED_ASKED;
+    return new Repair(generation + (beginsAnew ? 1 : 0), next, nowS);
+  }
+
+  /** Numbers the latest call to seed the build again, which may have been met. 0 for none. */
+  public int request() {
+    return 2 * generation + (stage == Stage.NONE ? 0 : stage == Stage.RESEED_ASKED ? 2 : 1);
+  }
+}
