@@ -1,13 +1,22 @@
-# A later kind of processor escapes `revoke` (open)
+# A later kind of processor escaped `revoke`
 
 **Found by** the model that gave each kind of processor its own build. Another model wrote the case.
 
-**Shows as.** An operator runs `revoke pay-1.4.2`. Later an autoscaler puts that release on a new kind of host. Its instances there choose seeders and share code. That code is compiled anew, so it is bad only if the cause was in the program or in fleetwarm, and not in one seeder. Another collector or kind of heap has always had this effect, but takes a change by the operator.
+**Showed as.** An operator ran `revoke pay-1.4.2`. Later an autoscaler put that release on a new kind of host, where its instances chose seeders and shared code.
 
-**Cause.** A revocation belongs to a fingerprint. The command finds the builds that have the name, and stores nothing about the name itself.
+**Cause.** A revocation belonged to a fingerprint, and nothing was stored about the release.
 
-**What a fix needs.** The nodes must store that a release is revoked, and revoke each build whose traits name that release. They cannot infer it from the release's other builds: an operator may have revoked just one by its fingerprint, and a retire drops a build's traits. So it is a new fact, which must outlast a retire and pass through nodes of earlier releases. We have not built it.
+**Fix.** `revoke NAME` also revokes a stand-in: a fingerprint that follows from the service, the code's digest and the name. A node that is told a build's traits looks that up, and stores the build's revocation in the same commit. The command then asks for the builds again, to catch one that came meanwhile.
 
-**Meanwhile.** Run `revoke NAME` again, or deploy under a new `--name`. `pin NAME` has the same limit, where the cost is one cold start after a rollback.
+| Where the fact lives | Verdict |
+| --- | --- |
+| Inferred from the release's other builds | Wrong. An operator may have revoked one by its fingerprint, and a retire drops the traits. |
+| A new kind of note in each revoked build | Not built. A retire by a node of cd585b2e would drop it. |
+| A stand-in for the name alone | Not built. With the fleet key, names such as `v1` belong to many programs. |
+| A stand-in for the release | Chosen. It needs no new format, and nodes of cd585b2e copy it. |
 
-**Test.** `faults/cluster/later-kind-of-processor-escapes-revoke`.
+**Cost.** A second survey in `revoke`. Nodes of cd585b2e list the stand-in as a revoked build with no name.
+
+**Left.** A seeder tells its traits just after it has saved its first code, so that code is served for about a second. If the seeder is killed in between, it is served until the next seeder saves. Only upgraded nodes look. `pin NAME` still misses a later kind, which costs one cold start after a rollback.
+
+**Test.** `faults/cluster/later-kind-of-processor-escapes-revoke`, and two tests in `PipelineTest`.

@@ -5,7 +5,7 @@ This review of [a build for each kind](../kinds-of-processor.md) is by a model t
 ## Found
 
 - Shared code [read an array after a later store](../bugs/array-is-read-after-a-later-store.md). The author had seen that in `Arrays.hashCode`, and it also took `Arrays.equals` and `getChars`. The reviewer fixed it, and nobody else has read that fix.
-- [A later kind escapes `revoke`](../bugs/later-kind-of-processor-escapes-revoke.md). It is open.
+- [A later kind escapes `revoke`](../bugs/later-kind-of-processor-escapes-revoke.md). It was fixed later.
 - `seeder-changes-vector-results` could not run without AVX-512, and so would have failed the checks there. It now compares on any host.
 
 ## Checked, with no other fault

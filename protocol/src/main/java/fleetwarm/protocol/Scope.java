@@ -59,6 +59,15 @@ public final class Scope {
         : "";
   }
 
+  /** The start of a hash as a fingerprint with the same owner as this build, or with none. */
+  public static Hash besideBuild(Hash build, Hash hash) {
+    byte[] bytes = hash.bytes();
+    if (!ownerOf(build).isEmpty()) {
+      System.arraycopy(build.bytes(), MARK_AT, bytes, MARK_AT, Hash.BYTES - MARK_AT);
+    }
+    return Hash.wrap(bytes);
+  }
+
   /** The service's name, or the empty string. */
   public String service() {
     return service;

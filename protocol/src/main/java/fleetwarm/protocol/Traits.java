@@ -93,6 +93,11 @@ public final class Traits {
     return name == null ? code : code + " " + Hash.of(name.getBytes(UTF_8)).prefix();
   }
 
+  /** Whether a {@link #release} is of builds whose fingerprints hold a name. */
+  public static boolean isNamed(String release) {
+    return release.contains(" ");
+  }
+
   /** The names whose values differ, in this order, and then those that only the other has. */
   public List<String> differences(Traits other) {
     List<String> names = new ArrayList<>();

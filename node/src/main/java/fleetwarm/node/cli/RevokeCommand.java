@@ -2,6 +2,7 @@ package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.CacheAdmin;
+import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
@@ -13,6 +14,7 @@ import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Scope;
+import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -56,7 +58,9 @@ final class RevokeCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "BUILD",
-      description = Survey.BUILD_HELP + " A name means all of one program's builds that have it.")
+      description =
+          Survey.BUILD_HELP
+              + " A name means all of one program's builds that have it, and later ones of the same code.")
   String wanted = "";
 
   @Option(
@@ -98,13 +102,12 @@ final class RevokeCommand implements Callable<Integer> {
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = Survey.ofMajority(admin.statusInAHurry()).byMajority();
-      List<Build> builds = buildsIn(survey);
-      for (Build build : builds) {
-        admin.revoke(build);
-        out.println("revoked " + Survey.title(build));
-      }
-      out.flush();
+      List<Build> builds = new ArrayList<>(buildsIn(survey));
+      revoke(admin, builds, out);
       checkOldLifts(builds);
+      List<Build> latecomers = revokeReleases(admin, builds);
+      revoke(admin, latecomers, out);
+      builds.addAll(latecomers);
       Count count = awaitCount(admin, survey, builds);
       out.printf(
           "instances that have confirmed: %d; any that is frozen or cut off drops the code when it is back%n",
@@ -145,6 +148,51 @@ final class RevokeCommand implements Callable<Integer> {
             .distinct()
             .count();
     return named.size() > 1 && programs <= 1 ? named : survey.find(wanted);
+  }
+
+  private static void revoke(CacheAdmin admin, List<Build> builds, PrintWriter out)
+      throws IOException, InterruptedException {
+    for (Build build : builds) {
+      admin.revoke(build);
+      out.println("revoked " + Survey.title(build));
+    }
+    out.flush();
+  }
+
+  /**
+   * Given a name, it has the nodes revoke each later build of the same code and name. Returns those
+   * that have come since the first survey, which the nodes may have let pass.
+   */
+  private List<Build> revokeReleases(CacheAdmin admin, List<Build> revoked)
+      throws IOException, InterruptedException {
+    Set<Hash> standIns =
+        revoked.stream()
+            .filter(build -> build.notes().names().contains(wanted))
+            .filter(build -> Traits.isNamed(build.notes().code()))
+            .map(RevokeCommand::standInFor)
+            .collect(Collectors.toSet());
+    if (standIns.isEmpty()) {
+      return List.of();
+    }
+    try {
+      for (Hash standIn : standIns) {
+        admin.revoke(new Build(standIn, 0, 0, 0, 0, 0, BuildNotes.NONE));
+      }
+      Set<Hash> known = revoked.stream().map(Build::fingerprint).collect(Collectors.toSet());
+      return Survey.ofMajority(admin.statusInAHurry()).byMajority().builds().stream()
+          .filter(build -> standIns.contains(standInFor(build)))
+          .filter(build -> !known.contains(build.fingerprint()))
+          .toList();
+    } catch (IOException e) {
+      throw new IOException(
+          "the revocation is saved, but may not cover later builds of this release, so run this again: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private static Hash standInFor(Build build) {
+    return RevokedReleases.standIn(build.fingerprint(), build.notes().code());
   }
 
   private static void checkOldLifts(List<Build> builds) throws IOException {

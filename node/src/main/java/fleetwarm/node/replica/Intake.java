@@ -2,6 +2,7 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -35,6 +36,9 @@ final class Intake {
 
   /** So many entries of a build's pins and revocations are taken past every limit. */
   private static final int FREE_LATCH_ENTRIES = 2_048;
+
+  /** The {@link RevokedReleases} count as one build for that. */
+  private static final BuildId ALL_STAND_INS = new BuildId(Hash.wrap(new byte[Hash.BYTES]), 0);
 
   /** How many of those each build has had since there was last room for a note of it. */
   private final Map<BuildId, Integer> freeLatches = new HashMap<>();
@@ -105,7 +109,8 @@ final class Intake {
         (lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
             && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
     boolean fits = why == null || (hasNoteRoom && entries.stream().allMatch(Note::isTiny));
-    int latches = freeLatches.getOrDefault(build.id(), 0) + lacking.size();
+    BuildId payer = RevokedReleases.isStandIn(fingerprint) ? ALL_STAND_INS : build.id();
+    int latches = freeLatches.getOrDefault(payer, 0) + lacking.size();
     boolean isFree =
         latches <= FREE_LATCH_ENTRIES
             && entries.stream().allMatch(entry -> isOperatorsWord(entry, build));
@@ -116,9 +121,9 @@ final class Intake {
     } else if (store.isBacklogged()) {
       return new Refused(Reason.BUSY, "the disk is behind");
     } else if (fits) {
-      freeLatches.remove(build.id());
+      freeLatches.remove(payer);
     } else {
-      freeLatches.put(build.id(), latches);
+      freeLatches.put(payer, latches);
     }
     return null;
   }
@@ -126,7 +131,7 @@ final class Intake {
   /** Such entries are small, and they make no new build. */
   private static boolean isOperatorsWord(Entry entry, Holding build) {
     return (Note.isLatch(entry) || Note.Kind.of(entry.label().routine()) == Note.Kind.TICKET)
-        && build.bytes() > 0;
+        && (build.bytes() > 0 || RevokedReleases.isStandIn(build.id().fingerprint()));
   }
 
   private static Refused full(String why) {

@@ -2,6 +2,7 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.LastingRevocations;
+import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -219,11 +220,13 @@ public final class Replica {
           new Refused(Reason.INVALID, "this unpin is of another cluster, or an earlier release"));
     } else if (Revocation.isAllOf(publish)) {
       revoke(publish, reply);
+    } else if (RevokedReleases.isStandIn(publish.fingerprint())) {
+      reply.accept(new Refused(Reason.INVALID, "that is not a build, and can only be revoked"));
     } else if (retirements.holds(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
       store.recheck(); // It may have all the entries already.
-      intake.publish(publish, this::receipt, whileServing(reply));
+      intake.publish(RevokedReleases.applyTo(publish, store), this::receipt, whileServing(reply));
     }
   }
 

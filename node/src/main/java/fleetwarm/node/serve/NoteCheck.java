@@ -41,12 +41,7 @@ final class NoteCheck {
       Note.Kind kind = Note.Kind.of(entry.label().routine());
       if (kind != null) {
         checkLabel(kind, entry, build, store.shelf());
-        byte[] text =
-            publish.chunks().stream()
-                .filter(chunk -> chunk.hash().equals(entry.code()))
-                .map(Chunk::bytes)
-                .findAny()
-                .orElseGet(() -> store.chunk(build, entry.code()));
+        byte[] text = store.codeOf(entry, publish);
         if (text != null) { // Without it nothing is stored.
           checkText(kind, text);
         }

@@ -6,6 +6,7 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Latches;
 import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Entry;
@@ -90,7 +91,7 @@ final class NoteReader {
     long allBytes = 0;
     Selection selection = new Selection(new ArrayList<>(), new HashSet<>());
     Map<String, Long> taken = new HashMap<>();
-    for (Holding build : builds) {
+    for (Holding build : builds.stream().filter(NoteReader::isListed).toList()) {
       String owner = Scope.ownerOf(build.id().fingerprint());
       boolean isOver = isEnough.test(allBytes);
       if (!isOver && (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes)) {
@@ -103,6 +104,10 @@ final class NoteReader {
       }
     }
     return selection;
+  }
+
+  private static boolean isListed(Holding build) {
+    return !RevokedReleases.isStandIn(build.id().fingerprint());
   }
 
   /** For a caller that asks for pages if any is left out, so all services together get little. */
@@ -120,6 +125,7 @@ final class NoteReader {
   Selection pageAfter(@Nullable Hash last, List<Holding> builds, LongSupplier clockMs) {
     List<Holding> rest =
         builds.stream()
+            .filter(NoteReader::isListed)
             .filter(build -> last == null || build.id().fingerprint().compareTo(last) > 0)
             .sorted(Comparator.comparing(build -> build.id().fingerprint()))
             .toList();

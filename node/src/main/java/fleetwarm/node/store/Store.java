@@ -6,6 +6,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -144,6 +145,16 @@ public final class Store {
     byte[] pending = open.items.get(item);
     pending = pending != null || syncing == null ? pending : syncing.items.get(item);
     return pending != null ? pending : shelf.chunk(build, hash);
+  }
+
+  /** The code of one of a publish's entries, from that publish or else from the store. */
+  public byte @Nullable [] codeOf(Entry entry, Request.Publish publish) {
+    for (Chunk chunk : publish.chunks()) {
+      if (chunk.hash().equals(entry.code())) {
+        return chunk.bytes();
+      }
+    }
+    return chunk(build(publish.fingerprint()).id(), entry.code());
   }
 
   /** The distinct chunks that the entries name and the store lacks. */

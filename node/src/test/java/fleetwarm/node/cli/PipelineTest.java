@@ -14,7 +14,10 @@ import fleetwarm.node.TestInstance;
 import fleetwarm.node.cli.CommandsTest.Result;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
+import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Run.State;
 import fleetwarm.protocol.Traits;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -384,6 +388,49 @@ class PipelineTest {
     }
     assertThat(CommandsTest.run("status", "--cache=" + thrice, keyOption()).out())
         .contains(cluster.names);
+  }
+
+  @Test
+  void revoke_byName_coversLaterBuildsOfThatReleaseAlone() throws Exception {
+    cluster.startAll();
+    assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
+    cluster.stop(0);
+    assertThat(run("revoke", "--expect=0", "main").status()).isZero();
+    cluster.start(0);
+    LocalCluster.await("the retire", () -> run("retire", "main").status() == 0);
+
+    assertThat(isRevokedOnceSaved(2, "bad", "main")).isTrue();
+    assertThat(isRevokedOnceSaved(3, "mended", "main")).isFalse();
+    assertThat(isRevokedOnceSaved(4, "bad", "next")).isFalse();
+    assertThat(builds()).noneMatch(build -> RevokedReleases.isStandIn(build.fingerprint()));
+  }
+
+  @Test
+  void revoke_byFingerprint_leavesLaterBuildsOfThatRelease() throws Exception {
+    cluster.startAll();
+    assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
+    assertThat(run("revoke", "--expect=0", kind(1).toString()).status()).isZero();
+    assertThat(isRevokedOnceSaved(2, "bad", "main")).isFalse();
+  }
+
+  private static Hash kind(int number) {
+    return Hash.of(new byte[] {(byte) number});
+  }
+
+  private boolean isRevokedOnceSaved(int kind, String code, String name) throws Exception {
+    Traits traits = Traits.of(Map.of(Traits.CODE, code, Traits.NAME, name));
+    try (CacheAdmin admin = cluster.admin()) {
+      admin.save(kind(kind), new Note(Note.Kind.NAME, name, 1));
+      admin.save(kind(kind), new Note(Note.Kind.TRAITS, traits.text(), 1));
+    }
+    return builds().stream()
+        .anyMatch(build -> build.fingerprint().equals(kind(kind)) && build.notes().revoked());
+  }
+
+  private List<NodeStatus.Build> builds() throws Exception {
+    try (CacheAdmin admin = cluster.admin()) {
+      return new Survey(admin.status()).builds();
+    }
   }
 
   private CacheClient start(List<Address> addresses, Hash build, String name) {
