@@ -12,7 +12,7 @@ routines of 4,000 bytes a client got 16,384. Packs of machine code are 20 to 100
 | --- | --- |
 | Check the cap at every entry | Not built. It still loses routines, and memory still grows with builds and cohorts. |
 | Keep segments in RocksDB | Not built. Every download would copy them through the heap, and compactions would rewrite them. |
-| Named files that survive a restart | Not built. They would need checking against the store, the key and the epoch, to save a few seconds. |
+| Named files that survive a restart | Not built. They would need checking against the store, the key and the epoch, to save a few seconds. [Later we did](stored-packs.md). |
 | Nameless files, sent by `sendfile` | Chosen. Nothing is left to clean up or to trust after a crash. |
 
 ## What else grew with the build

@@ -1,4 +1,4 @@
-# A download that breaks may start over (open)
+# A download that breaks started over after a restart
 
 **Found by** a model developer, as the limit of [an earlier fix](slow-download-starts-over-for-ever.md).
 
@@ -6,11 +6,15 @@
 
 **Cause.** A pack is one chain, whose segments number their claims by all that came before. A node can go on only in a chain that it has, and a changed build makes another.
 
-**Why it stays.** The follower would have to tell which entries it has, and the node to build a pack for each such follower, just when a herd has lost a node. That is another protocol, and was not tried.
+**Fix.** Packs [are stored](../stored-packs.md), and a replaced one stays for a minute after its last download and after a restart.
+
+**Cost.** A second copy of the pack on disk for that minute.
+
+**What stays.** A follower that moves to another node starts over if that node's pack differs. It would have to tell which entries it has, and the node to build a pack for each such follower, just when a herd has lost a node. That is another protocol, and was not tried.
 
 **What failed.** Packs in the order of arrival, so that a build which grows keeps its pack's beginning. The case then passed. But a pack must bring [the hottest routines first](../../docs/guarantees.md),
 and nodes get entries in different orders, so a follower that moves would always start over.
 
 **A false pass.** For a while the case passed, because the follower left the broken link for the lone node's own name. Clients call a lone node only at the given addresses again, so such cases meet their faults.
 
-**Test.** `faults/client/broken-download-starts-over`, which is expected to fail.
+**Test.** `StoredPacksTest`. `faults/client/broken-download-starts-over` depends on when the node builds its packs, so it is only reported.

@@ -14,4 +14,6 @@
 
 **What was tried.** We suspected that the listener accepts too slowly, as it shares its loop. With [a thread of its own](../patches/accepting-thread.patch) the worst feed took 2.4, 2.7 and 2.9 s, so that was left out. It has not run on nodes of four cores, where it has more of a chance.
 
+Nodes now [slow the publishers](../pacing-publishes.md) while feeds are late. That kept the 2 s in a smaller overload with one death. This case has not run with it.
+
 **Test.** `faults/cluster/failover-of-busy-nodes-is-late`, expected to fail. `faults/deadlines/failover-is-late-near-the-connection-limit` is its control, with the same load on more cores.

@@ -12,4 +12,6 @@
 
 **What stays.** After the outage the packs now take 1.2 to 2.0 s. With no outage they took up to 2.7 s in some runs, as they had taken 2.3 s before the fix. Probably the first answer then takes about half a second, and the second is not twice as quick. That was not traced on idle cores.
 
+**What failed.** [Ending a trial early](../patches/leave-a-steady-trickle-early.patch) if the node sends without a pause but hopelessly slowly. On three busy cores and with no outage, the last pack took 1.0 to 2.2 s with it and 1.1 to 2.3 s without, in six runs each. After the outage it once took 4.4 s with it.
+
 **Test.** `PaceTest` holds the fix. `faults/deadlines/herd-stays-at-a-slow-node` is expected to fail in some runs.

@@ -54,7 +54,7 @@ final class Company extends Scenario {
   @Option(names = "--herd", description = "Downloads of one pack at once, during the seeding.")
   int herd = 800;
 
-  @Option(names = "--packs", description = "Unbuilt packs that are asked for at once.")
+  @Option(names = "--packs", description = "Packs that no node has open, asked for at once.")
   int packs = 50;
 
   @Option(names = "--kill", description = "Nodes to kill a third into the seeding.")
@@ -91,7 +91,7 @@ final class Company extends Scenario {
     serve(stage, crowds);
     notePeak(stage);
     timeReturn(stage);
-    timeUnbuiltPacks(stage);
+    timeQuietPacks(stage);
     if (nodeCount > 1) {
       timeCatchUp(stage);
     }
@@ -120,7 +120,7 @@ final class Company extends Scenario {
     System.out.printf("filled in %s s%n", secondsSince(startNs));
   }
 
-  /** No pack outlasts its process. */
+  /** After this the nodes have only the latest packs open. */
   private void restart(Stage stage) throws IOException, InterruptedException {
     notePeak(stage);
     stage.nodes.killAll();
@@ -201,7 +201,7 @@ final class Company extends Scenario {
   }
 
   /** Real clients, which check that every entry comes. */
-  private void timeUnbuiltPacks(Stage stage) throws InterruptedException, ExecutionException {
+  private void timeQuietPacks(Stage stage) throws InterruptedException, ExecutionException {
     Delays delays = new Delays();
     NodeSteps steps = new NodeSteps(stage.addresses);
     double cpuBefore = stage.nodes.cpuSeconds();
@@ -212,7 +212,7 @@ final class Company extends Scenario {
           Stage.boot(stage.config(1 + worker), routines);
           delays.add(System.currentTimeMillis() - startMs, 1);
         });
-    delays.print("unbuilt pack");
+    delays.print("quiet pack");
     System.out.printf(
         "meanwhile the nodes built %d, and used %s CPU-seconds%n",
         steps.end().count("pack"), format(stage.nodes.cpuSeconds() - cpuBefore, 0));

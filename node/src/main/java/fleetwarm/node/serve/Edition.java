@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Edition {
   private static final int HEAP_BYTES_PER_FRAME = 160;
-  private static final long DOWNLOAD_BYTES = 1 << 20;
 
   /** A follower reads what the sockets' buffers hold before it asks for more. */
   static final long RETURN_MS = 60_000;
@@ -302,7 +301,7 @@ final class Edition {
   /** At least one segment of a state; null if the edition is closed. */
   @Nullable Stretch hold(int first, int end) {
     Stretch held = holdInFiles(first, end);
-    if (held == null || held.length() < DOWNLOAD_BYTES) {
+    if (held == null || held.length() < shop.room().budgets.sliceBytes()) {
       return held;
     }
     downloads.incrementAndGet();

@@ -6,44 +6,67 @@ import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SegmentReader;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** A follower with a perfect link, which stays at one node and notes when each routine came. */
 final class SimReader {
   final Map<String, Long> arrivedAtMs = new HashMap<>();
   boolean hasWholePack;
 
+  /** Entries that have come again. */
+  int repeats;
+
+  /** Its link breaks after so many more segments, until {@link #resume}. */
+  int segmentsLeft = Integer.MAX_VALUE;
+
   private final SimCluster cluster;
-  private final SimService from;
+  private final SimNode node;
   private final Outgoing opener;
   private final SegmentReader reader = new SegmentReader(BUILD);
+  private final Set<Long> variants = new HashSet<>();
   private byte[] position = Cursor.START.position();
 
   SimReader(SimCluster cluster, SimNode node) {
     this.cluster = cluster;
-    from = cluster.serviceOf(node);
+    this.node = node;
     opener = SimFollower.openerOfSegments(cluster.sealer);
+    poll();
+  }
+
+  void resume() {
+    segmentsLeft = Integer.MAX_VALUE;
     poll();
   }
 
   private void poll() {
     Cursor cursor = new Cursor(reader.chain(), position);
-    from.service.handle(new Request.Follow(BUILD, "a", cursor, 500), new SimReply(this::hear));
+    cluster
+        .serviceOf(node)
+        .service
+        .handle(new Request.Follow(BUILD, "a", cursor, 500), new SimReply(this::hear));
   }
 
   private void hear(Answer answer, Stretch stretch) {
     if (answer instanceof Answer.Segments head) {
       ByteBuffer body = SimFollower.read(stretch);
       for (byte[] nonce : head.nonces()) {
+        if (segmentsLeft-- == 0) {
+          stretch.release().run();
+          return;
+        }
         byte[] frame = new byte[body.getInt(body.position())];
         body.get(frame);
-        reader
-            .read(opener.openSegment(nonce, frame))
-            .forEach(entry -> arrivedAtMs.putIfAbsent(entry.routine(), cluster.world.nowMs()));
+        for (Received entry : reader.read(opener.openSegment(nonce, frame))) {
+          arrivedAtMs.putIfAbsent(entry.routine(), cluster.world.nowMs());
+          repeats += variants.add(entry.variant()) ? 0 : 1;
+        }
       }
       position = head.position();
       hasWholePack |= position.length > 0 && !head.isPartial();
@@ -51,6 +74,6 @@ final class SimReader {
     if (stretch != null) {
       stretch.release().run();
     }
-    from.node.after(10, this::poll);
+    node.after(10, this::poll);
   }
 }

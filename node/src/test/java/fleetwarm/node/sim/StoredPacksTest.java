@@ -58,6 +58,25 @@ class StoredPacksTest {
   }
 
   @Test
+  void download_breaksWhileTheBuildGrowsAndTheNodeRestarts_goesOnWhereItStopped() {
+    SimReader reader = new SimReader(cluster, node);
+    reader.segmentsLeft = 2;
+    cluster.runUntil(() -> reader.segmentsLeft < 0);
+    List<Path> stored = files();
+    publish(25);
+    cluster.runFor(10_000);
+    assertThat(files()).as("a newer pack is stored").anyMatch(file -> !stored.contains(file));
+    cluster.stop(node);
+    cluster.start(node, 3_000);
+
+    reader.resume();
+    cluster.runUntil(() -> reader.hasWholePack);
+
+    assertHasAllSaved(List.copyOf(reader.arrivedAtMs.keySet()));
+    assertThat(reader.repeats).isZero();
+  }
+
+  @Test
   void tend_buildGrowsByPullsAlone_storesANewPackUnasked() {
     cluster.runFor(3_700_000); // Its channels close.
     List<Path> stored = files();
@@ -108,13 +127,13 @@ class StoredPacksTest {
   @Test
   void boot_storeIsSetBackToBeforeThePack_getsAllThatWasSaved() throws IOException {
     NavigableMap<byte[], byte[]> old = node.disk.copy();
-    publish(40);
+    publish(30);
     cluster.runFor(30_000);
     cluster.stop(node);
     node.disk.restore(old);
-    publish(10);
+    publish(3);
     node.start(); // With no service yet, so that its log grows past the pack's end first.
-    for (int i = 0; i < 60; i++) {
+    for (int i = 0; i < 45; i++) {
       publish(1);
       cluster.runFor(400);
     }
@@ -141,7 +160,7 @@ class StoredPacksTest {
   }
 
   private void assertIsMadeAnew(List<Path> stored) throws IOException {
-    cluster.start(node, 3_000);
+    cluster.start(node, 0);
     assertHasAllSaved(boot());
     cluster.runFor(30_000);
     assertThat(files()).isNotEmpty().doesNotContainAnyElementsOf(stored);
