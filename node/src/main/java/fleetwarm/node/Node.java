@@ -12,11 +12,11 @@ import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.serve.Budgets;
 import fleetwarm.node.serve.ReplicaThread;
+import fleetwarm.node.serve.Resources;
 import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.ServingContext;
 import fleetwarm.node.serve.Spool;
 import fleetwarm.node.serve.Steps;
-import fleetwarm.node.serve.Storeroom;
-import fleetwarm.node.serve.Workshop;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Sealer;
 import io.netty.channel.Channel;
@@ -94,9 +94,9 @@ public final class Node implements AutoCloseable {
             disk::freeBytes,
             Node::nowMs,
             disk.waits());
-    Storeroom room = new Storeroom(quotas, Budgets.STANDARD, spool);
-    Workshop shop =
-        new Workshop(
+    Resources room = new Resources(quotas, Budgets.STANDARD, spool);
+    ServingContext context =
+        new ServingContext(
             store.shelf(),
             sealer,
             replicaThread,
@@ -106,9 +106,9 @@ public final class Node implements AutoCloseable {
             room,
             Node::nowMs,
             log);
-    Service service = new Service(shop, this::standing, InstantSource.system());
+    Service service = new Service(context, this::standing, InstantSource.system());
     listener =
-        new Server(service, shop, replica::sender, descriptors.connections(), this::onBug)
+        new Server(service, context, replica::sender, descriptors.connections(), this::onBug)
             .listen(settings.listen(), threads.serverLoops);
     threads.onReplicaEvery(
         Replica.TICK_MS,

@@ -11,7 +11,7 @@ import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.PeerMessage;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.serve.Service;
-import fleetwarm.node.serve.Workshop;
+import fleetwarm.node.serve.ServingContext;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Relaying;
@@ -35,16 +35,16 @@ final class Routes {
   final Supplier<Sender> sender;
 
   private final Service service;
-  private final Workshop shop;
+  private final ServingContext context;
   private final Metrics metrics;
   private final PeerFrames peerFrames;
 
-  Routes(Service service, Workshop shop, Metrics metrics, Supplier<Sender> sender) {
+  Routes(Service service, ServingContext context, Metrics metrics, Supplier<Sender> sender) {
     this.sender = sender;
     this.service = service;
-    this.shop = shop;
+    this.context = context;
     this.metrics = metrics;
-    peerFrames = new PeerFrames(shop.sealer());
+    peerFrames = new PeerFrames(context.sealer());
   }
 
   void route(HttpRequest head, byte[] body, Responder responder) {
@@ -115,7 +115,8 @@ final class Routes {
   private void servePeer(byte[] frame, Responder responder) {
     PeerMessage request = peerFrames.openRequest(frame);
     responder.noteKey(frame);
-    shop.replica()
+    context
+        .replica()
         .withReplica(
             replica -> {
               PeerMessage reply = replica.answer(request);
@@ -152,7 +153,7 @@ final class Routes {
   }
 
   private void serveClient(byte[] body, boolean isRelayed, Responder responder) {
-    Incoming incoming = new Incoming(shop.sealer(), body).answeredBy(sender);
+    Incoming incoming = new Incoming(context.sealer(), body).answeredBy(sender);
     responder.noteKey(body);
     ClientReply reply = new ClientReply(incoming, isRelayed, responder, metrics);
     if (incoming.isTooOld()) {

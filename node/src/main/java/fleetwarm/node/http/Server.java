@@ -1,7 +1,7 @@
 package fleetwarm.node.http;
 
 import fleetwarm.node.serve.Service;
-import fleetwarm.node.serve.Workshop;
+import fleetwarm.node.serve.ServingContext;
 import fleetwarm.protocol.Sender;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -35,15 +35,15 @@ public final class Server extends ChannelInitializer<SocketChannel> {
   /** {@code onBug} gets what a handler throws, other than the errors of a socket. */
   public Server(
       Service service,
-      Workshop shop,
+      ServingContext context,
       Supplier<Sender> sender,
       int maxConnections,
       Consumer<Throwable> onBug) {
-    metrics = new Metrics(shop.room().steps);
-    admission = new Admission(maxConnections, metrics.connections, shop.log());
-    budget = new BodyBudget(shop.clockMs());
+    metrics = new Metrics(context.room().steps);
+    admission = new Admission(maxConnections, metrics.connections, context.log());
+    budget = new BodyBudget(context.clockMs());
     this.onBug = onBug;
-    routes = new Routes(service, shop, metrics, sender);
+    routes = new Routes(service, context, metrics, sender);
   }
 
   /** Close the result before the loops, or they complain of connections that come meanwhile. */

@@ -12,14 +12,14 @@ import java.util.function.BiConsumer;
  * the peers share the next. Any thread may call it.
  */
 final class Boots {
-  private final Workshop shop;
+  private final ServingContext context;
   private final FeedLag lag;
   private final BiConsumer<View, List<Poll>> onView;
   private List<Poll> waiting = new ArrayList<>();
   private boolean isAsking;
 
-  Boots(Workshop shop, FeedLag lag, BiConsumer<View, List<Poll>> onView) {
-    this.shop = shop;
+  Boots(ServingContext context, FeedLag lag, BiConsumer<View, List<Poll>> onView) {
+    this.context = context;
     this.lag = lag;
     this.onView = onView;
   }
@@ -38,11 +38,12 @@ final class Boots {
     }
     List<Poll> boots = waiting;
     waiting = new ArrayList<>();
-    shop.replica()
+    context
+        .replica()
         .promptView(
             view -> {
               ask();
-              serve(view, Laggards.holdBack(boots, view, shop, lag, this::serve));
+              serve(view, Laggards.holdBack(boots, view, context, lag, this::serve));
             },
             refusal -> {
               ask();

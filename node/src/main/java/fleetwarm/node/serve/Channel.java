@@ -53,9 +53,9 @@ final class Channel {
   /** When an instance last booted here, or waited for an edition. */
   volatile long awaitedAtMs = Long.MIN_VALUE;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Editions editions;
-  private final Press press;
+  private final PackScheduler scheduler;
   private final FeedLag lag;
   private final Consumer<Poll> reroute;
   private final List<Held> held = new ArrayList<>();
@@ -85,21 +85,21 @@ final class Channel {
 
   /** {@code reroute} takes the polls that are left when the channel closes. */
   Channel(
-      Workshop shop,
+      ServingContext context,
       BuildId build,
       String cohort,
       TallyCache tallies,
       FeedLag lag,
       Consumer<Poll> reroute) {
-    this.shop = shop;
+    this.context = context;
     this.build = build;
     this.lag = lag;
     this.reroute = reroute;
     this.cohort = cohort;
-    reports = new Reports(tallies, build, cohort, shop.nowMs());
-    editions = new Editions(shop, build);
-    press = new Press(shop, editions, reports, this::wake);
-    usedAtMs = shop.nowMs();
+    reports = new Reports(tallies, build, cohort, context.nowMs());
+    editions = new Editions(context, build);
+    scheduler = new PackScheduler(context, editions, reports, this::wake);
+    usedAtMs = context.nowMs();
     wantedAtMs = usedAtMs;
     bootedAtMs = usedAtMs;
   }
@@ -107,7 +107,7 @@ final class Channel {
   /** Has a pack kept ready from now on. */
   void want() {
     wanted = true;
-    wantedAtMs = shop.nowMs();
+    wantedAtMs = context.nowMs();
   }
 
   /** Has a pack built at once, without waiting for publishes to pause. */
@@ -141,9 +141,9 @@ final class Channel {
       return false;
     }
     Edition.State state = pack.state();
-    long needed = Math.min(view.end(), shop.shelf().build(build.fingerprint()).lastSequence());
+    long needed = Math.min(view.end(), context.shelf().build(build.fingerprint()).lastSequence());
     return state.covered() >= needed
-        && poll.send(pack, state, shop.room().budgets.answerSegments(), crowd());
+        && poll.send(pack, state, context.room().budgets.answerSegments(), crowd());
   }
 
   /**
@@ -169,8 +169,8 @@ final class Channel {
   private boolean isDormant() {
     return !working
         && !wanted
-        && shop.nowMs() < dormantUntilMs
-        && shop.shelf().build(build.fingerprint()).lastSequence() == restingAt;
+        && context.nowMs() < dormantUntilMs
+        && context.shelf().build(build.fingerprint()).lastSequence() == restingAt;
   }
 
   void close() {
@@ -199,7 +199,7 @@ final class Channel {
   }
 
   boolean waitsForRoom() {
-    return press.isStuck();
+    return scheduler.isStuck();
   }
 
   int followers() {
@@ -228,24 +228,24 @@ final class Channel {
     hasWork = true;
     if (!working && latest != null) {
       working = true;
-      wokenAtMs = shop.nowMs();
-      Runnable queued = shop.begin(Steps.Step.QUEUE);
-      if (shop.nowMs() < bulkyUntilMs) {
-        shop.bulk().execute(() -> workInBulk(queued));
+      wokenAtMs = context.nowMs();
+      Runnable queued = context.begin(Steps.Step.QUEUE);
+      if (context.nowMs() < bulkyUntilMs) {
+        context.bulk().execute(() -> workInBulk(queued));
       } else {
-        shop.workers().execute(() -> work(queued));
+        context.workers().execute(() -> work(queued));
       }
     }
   }
 
   private void workInBulk(Runnable queued) {
-    shop.room().noteWait(wokenAtMs, shop.nowMs());
+    context.room().noteWait(wokenAtMs, context.nowMs());
     work(queued);
   }
 
   private void work(Runnable queued) {
     queued.run();
-    Runnable turn = shop.begin(Steps.Step.TURN);
+    Runnable turn = context.begin(Steps.Step.TURN);
     View view;
     boolean heartbeat;
     synchronized (this) {
@@ -271,28 +271,28 @@ final class Channel {
   /** Returns whether another turn should follow at once. */
   private boolean takeTurn(View view, boolean heartbeat) {
     // Read after the view was taken: if the epoch is still ours, the view has none of the next.
-    Holding now = shop.shelf().build(build.fingerprint());
+    Holding now = context.shelf().build(build.fingerprint());
     if (closed || !now.id().equals(build)) {
-      press.close();
+      scheduler.close();
       editions.close();
       held.forEach(left -> reroute.accept(left.poll));
       held.clear();
       return false;
     }
-    press.collect();
-    if (!isWarming && !isAwaited() && shop.nowMs() - DESERTED_MS > awaitedAtMs) {
-      press.makeWay();
+    scheduler.collect();
+    if (!isWarming && !isAwaited() && context.nowMs() - DESERTED_MS > awaitedAtMs) {
+      scheduler.makeWay();
     }
     if (urgent && editions.current() == null) {
-      press.start(now, view);
+      scheduler.start(now, view);
     }
     urgent = urgent && editions.current() == null;
-    boolean isResting = shop.nowMs() < restUntilMs && now.lastSequence() == restingAt;
+    boolean isResting = context.nowMs() < restUntilMs && now.lastSequence() == restingAt;
     if (!isResting || held.size() != followers) {
       followers = held.size();
       publishers = (int) held.stream().filter(each -> !each.poll.reply().isReader()).count();
     }
-    Turn turn = new Turn(shop, editions, press, now, view, crowd());
+    Turn turn = new Turn(context, editions, scheduler, now, view, crowd());
     if (!isResting) {
       serveHeld(turn, now, view);
     }
@@ -300,7 +300,7 @@ final class Channel {
       turn.idle().forEach(Poll::heartbeat);
     }
     if (wanted && !lag.isLateAnywhere()) {
-      press.keepFresh(now, view, bootedAtMs);
+      scheduler.keepFresh(now, view, bootedAtMs);
     }
     boolean hasMore = turn.finish();
     // It counts even if the followers have given up waiting, since they are late elsewhere.
@@ -309,10 +309,10 @@ final class Channel {
       lag.noteWait(behindSinceMs);
     }
     if (turn.writtenBytes() >= BULKY_BYTES) {
-      bulkyUntilMs = shop.nowMs() + BULKY_MS;
+      bulkyUntilMs = context.nowMs() + BULKY_MS;
     }
     editions.prune();
-    reports.age(shop.nowMs());
+    reports.age(context.nowMs());
     dormantUntilMs = editions.all().isEmpty() ? restUntilMs : Long.MIN_VALUE;
     return hasMore;
   }
@@ -336,11 +336,11 @@ final class Channel {
   private void serveHeld(Turn turn, Holding now, View view) {
     held.removeIf(waiting -> serve(turn, waiting));
     if (turn.idle().size() < held.size()) {
-      awaitedAtMs = shop.nowMs();
+      awaitedAtMs = context.nowMs();
     }
     restingAt = now.lastSequence();
     boolean mayRest = turn.idle().size() == held.size() && view.end() >= restingAt;
-    restUntilMs = mayRest ? shop.nowMs() + REST_MS : Long.MIN_VALUE;
+    restUntilMs = mayRest ? context.nowMs() + REST_MS : Long.MIN_VALUE;
     for (Poll poll : turn.idle()) {
       restUntilMs = Math.min(restUntilMs, poll.deadlineMs());
     }

@@ -48,7 +48,7 @@ final class Channels {
   final TallyCache tallies;
   final FeedLag lag;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Boots boots;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
@@ -56,20 +56,20 @@ final class Channels {
   private volatile @Nullable View latest;
   private long beats;
 
-  Channels(Workshop shop) {
-    this.shop = shop;
-    tallies = new TallyCache(shop);
-    lag = new FeedLag(shop::nowMs);
-    boots = new Boots(shop, lag, this::boot);
+  Channels(ServingContext context) {
+    this.context = context;
+    tallies = new TallyCache(context);
+    lag = new FeedLag(context::nowMs);
+    boots = new Boots(context, lag, this::boot);
   }
 
   Channel of(Hash fingerprint, String asked) {
     String cohort = Onlooker.unmark(asked);
     Channel channel =
         channels.computeIfAbsent(
-            new Key(shop.shelf().build(fingerprint).id(), cohort),
-            key -> new Channel(shop, key.build(), cohort, tallies, lag, this::follow));
-    channel.usedAtMs = shop.nowMs();
+            new Key(context.shelf().build(fingerprint).id(), cohort),
+            key -> new Channel(context, key.build(), cohort, tallies, lag, this::follow));
+    channel.usedAtMs = context.nowMs();
     return channel;
   }
 
@@ -80,7 +80,7 @@ final class Channels {
   /** Null if the node has only just started. */
   @Nullable Bookmark bookmarkOf(Cursor cursor) {
     return cursor.looksBack()
-        ? history.at(shop.nowMs() - cursor.lookBackMs())
+        ? history.at(context.nowMs() - cursor.lookBackMs())
         : Bookmark.decode(cursor.position());
   }
 
@@ -111,19 +111,20 @@ final class Channels {
     }
     boolean heartbeat = ++beats % BEATS_PER_HEARTBEAT == 0 && followers() > 0;
     if (polls.isEmpty() && !heartbeat) {
-      shop.replica().view(view -> deliver(view, polls, false));
+      context.replica().view(view -> deliver(view, polls, false));
       return;
     }
-    long askedAtMs = shop.nowMs();
-    Runnable asking = shop.begin(Steps.Step.MAJORITY);
-    shop.replica()
+    long askedAtMs = context.nowMs();
+    Runnable asking = context.begin(Steps.Step.MAJORITY);
+    context
+        .replica()
         .promptView(
             view -> {
               asking.run();
               if (view.isComplete()) {
                 lag.noteWait(askedAtMs);
-                boolean isPrompt = shop.nowMs() - askedAtMs <= PROMPT_MS;
-                List<Poll> served = Laggards.holdBack(polls, view, shop, lag, this::deliverLate);
+                boolean isPrompt = context.nowMs() - askedAtMs <= PROMPT_MS;
+                List<Poll> served = Laggards.holdBack(polls, view, context, lag, this::deliverLate);
                 deliver(view, served, heartbeat && isPrompt);
               } else {
                 // Any answer to a poll passes for complete.
@@ -135,12 +136,12 @@ final class Channels {
 
   private void refuse(List<Poll> polls, Refused refusal) {
     polls.forEach(poll -> poll.reply().answer(refusal));
-    shop.replica().view(view -> deliver(view, List.of(), false));
+    context.replica().view(view -> deliver(view, List.of(), false));
   }
 
   private void deliver(View view, List<Poll> polls, boolean heartbeat) {
     latest = view;
-    history.note(view, shop.nowMs());
+    history.note(view, context.nowMs());
     Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
     channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
     polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
@@ -162,9 +163,9 @@ final class Channels {
 
   private void trim() {
     List<Stock> stocks = new ArrayList<>();
-    long longAgoMs = shop.nowMs() - WANTED_MS;
+    long longAgoMs = context.nowMs() - WANTED_MS;
     for (Channel each : channels.values()) {
-      if (shop.isRetired(each.build) || shop.nowMs() - each.usedAtMs > IDLE_MS) {
+      if (context.isRetired(each.build) || context.nowMs() - each.usedAtMs > IDLE_MS) {
         close(each);
       } else if (!each.isBare()) {
         long awaitedAtMs = Math.max(each.awaitedAtMs, longAgoMs);
@@ -178,11 +179,11 @@ final class Channels {
   private void closeForRoom(List<Stock> leastNeededFirst) {
     long heapBytes = leastNeededFirst.stream().mapToLong(Stock::heapBytes).sum();
     int count = leastNeededFirst.size();
-    int surplusFiles = shop.room().spool.surplusFiles();
+    int surplusFiles = context.room().spool.surplusFiles();
     for (Stock stock : leastNeededFirst) {
       Channel channel = stock.channel();
       boolean hasFiles = channel.fileBytes() > 0;
-      if (heapBytes > shop.room().budgets.channelsBytes()
+      if (heapBytes > context.room().budgets.channelsBytes()
           || (surplusFiles > 0 && hasFiles && !channel.isAwaited())
           || (count > MAX_CHANNELS && !channel.isAwaited())) {
         close(channel);
@@ -200,10 +201,10 @@ final class Channels {
     if (stuck.size() > 1) {
       stuck.stream().min(Comparator.comparingLong(Channel::fileBytes)).ifPresent(this::close);
     }
-    if (shop.room().spool.isTight()) {
+    if (context.room().spool.isTight()) {
       channels.values().stream()
-          .filter(channel -> channel.fileBytes() > shop.room().budgets.sliceBytes())
-          .filter(channel -> shop.nowMs() - channel.wantedAtMs > WANTED_MS)
+          .filter(channel -> channel.fileBytes() > context.room().budgets.sliceBytes())
+          .filter(channel -> context.nowMs() - channel.wantedAtMs > WANTED_MS)
           .min(Comparator.comparingLong(channel -> channel.wantedAtMs))
           .ifPresent(this::close);
     }

@@ -61,8 +61,8 @@ final class Edition {
   final boolean hasPack;
   final BuildId build;
 
-  private final Workshop shop;
-  private final Scribe scribe;
+  private final ServingContext context;
+  private final ChainWriter writer;
   private final Map<Long, Integer> lengthAtChain = new ConcurrentHashMap<>();
   private final AtomicInteger downloads = new AtomicInteger();
   private volatile long awaitedUntilMs = Long.MIN_VALUE;
@@ -83,23 +83,23 @@ final class Edition {
   private volatile Need whole;
 
   /** One that starts with a pack, which is to be planned for the view. */
-  Edition(Workshop shop, BuildId build, View view) {
-    this(shop, build, 0, true, Need.allAfter(view.end()));
+  Edition(ServingContext context, BuildId build, View view) {
+    this(context, build, 0, true, Need.allAfter(view.end()));
   }
 
   /** One that holds a part of the log. */
-  Edition(Workshop shop, BuildId build, Need need) {
-    this(shop, build, need.after(), false, need);
+  Edition(ServingContext context, BuildId build, Need need) {
+    this(context, build, need.after(), false, need);
   }
 
-  private Edition(Workshop shop, BuildId build, long from, boolean hasPack, Need whole) {
+  private Edition(ServingContext context, BuildId build, long from, boolean hasPack, Need whole) {
     this.hasPack = hasPack;
     this.whole = whole;
-    this.shop = shop;
+    this.context = context;
     this.build = build;
     this.from = from;
-    scribe = new Scribe(shop, build);
-    state = new State(0, 0, from, Cursor.START.position(), shop.nowMs());
+    writer = new ChainWriter(context, build);
+    state = new State(0, 0, from, Cursor.START.position(), context.nowMs());
   }
 
   /**
@@ -112,7 +112,7 @@ final class Edition {
     whole = Need.allAfter(plan.hasEveryEntry() ? 0 : rest);
     errand =
         new Errand(
-            new Names(plan.names(), shop.shelf(), build, Need.allAfter(rest), view.end()), view);
+            new Names(plan.names(), context.shelf(), build, Need.allAfter(rest), view.end()), view);
   }
 
   /**
@@ -120,7 +120,7 @@ final class Edition {
    * label; or null, and closes the edition, if the pack is of no use.
    */
   @Nullable PackLabel beginWith(StoredPack pack, View view) {
-    Spool spool = shop.room().spool;
+    Spool spool = context.room().spool;
     SegmentFile file = null;
     try {
       FileChannel channel = spool.open(pack.path);
@@ -129,8 +129,8 @@ final class Edition {
       PackLabel label = footer.label();
       // Entries that follow a pack are not sorted by hotness, so they must not be most of it.
       if (label.build().id().equals(build)
-          && label.fits(view, shop.sealer())
-          && shop.shelf().build(build.fingerprint()).bytes() <= 2 * label.build().bytes()) {
+          && label.fits(view, context.sealer())
+          && context.shelf().build(build.fingerprint()).bytes() <= 2 * label.build().bytes()) {
         file.load(footer.frames());
         pack.label = label;
         adopt(pack, file, footer, view);
@@ -142,7 +142,7 @@ final class Edition {
     } catch (NoSuchFileException deleted) {
       spool.packs.remove(pack);
     } catch (IOException | MalformedException e) {
-      shop.log().warn("the stored pack {} is made anew: {}", pack.path, e.getMessage());
+      context.log().warn("the stored pack {} is made anew: {}", pack.path, e.getMessage());
       spool.packs.remove(pack);
     }
     if (file != null) {
@@ -161,12 +161,12 @@ final class Edition {
     files.add(file);
     for (PackFooter.Frame frame : footer.frames()) {
       count(frame.chain(), frame.bytes());
-      scribe.continueAfter(frame.chain());
+      writer.continueAfter(frame.chain());
     }
     long covered = footer.label().covered();
     whole = Need.allAfter(footer.label().wholeAfter());
-    state = new State(segments, bytes, covered, Cursor.START.position(), shop.nowMs());
-    Names rest = new Names(List.of(), shop.shelf(), build, Need.allAfter(covered), view.end());
+    state = new State(segments, bytes, covered, Cursor.START.position(), context.nowMs());
+    Names rest = new Names(List.of(), context.shelf(), build, Need.allAfter(covered), view.end());
     errand = new Errand(rest, view);
   }
 
@@ -180,7 +180,7 @@ final class Edition {
       return;
     }
     growing = null;
-    Hash keyId = SealedSegment.keyId(shop.sealer(), build.fingerprint());
+    Hash keyId = SealedSegment.keyId(context.sealer(), build.fingerprint());
     PackLabel label =
         new PackLabel(
             madeOf,
@@ -195,7 +195,7 @@ final class Edition {
     try {
       stored = file.store(path, label);
     } catch (IOException e) {
-      shop.log().warn("cannot store a pack: {}", e.toString());
+      context.log().warn("cannot store a pack: {}", e.toString());
     }
   }
 
@@ -207,7 +207,7 @@ final class Edition {
   synchronized Progress extendTo(View view, boolean isHurried) {
     if (errand == null && view.end() >= state.covered()) {
       Need rest = new Need(state.covered(), whole.gaps());
-      Names names = new Names(List.of(), shop.shelf(), build, rest, view.end());
+      Names names = new Names(List.of(), context.shelf(), build, rest, view.end());
       errand = new Errand(names, view);
     }
     Progress progress = advance(/* isPack= */ false, isHurried);
@@ -222,14 +222,14 @@ final class Edition {
     Names names = errand.names();
     View view = errand.view();
     if (names.hasNext()
-        && !(shop.hasRoom(build, isPack) && append(scribe.write(names, isHurried)))) {
+        && !(context.hasRoom(build, isPack) && append(writer.write(names, isHurried)))) {
       return Progress.STUCK;
     }
     if (names.hasNext()) {
-      state = new State(segments, bytes, state.covered(), Cursor.START.position(), shop.nowMs());
+      state = new State(segments, bytes, state.covered(), Cursor.START.position(), context.nowMs());
       return Progress.MORE;
     }
-    state = new State(segments, bytes, view.end(), view.position(), shop.nowMs());
+    state = new State(segments, bytes, view.end(), view.position(), context.nowMs());
     errand = null;
     return Progress.DONE;
   }
@@ -238,7 +238,7 @@ final class Edition {
   private boolean append(List<Segment> slice) {
     try {
       for (Segment segment : slice) {
-        SealedSegment sealed = new SealedSegment(shop.sealer(), segment);
+        SealedSegment sealed = new SealedSegment(context.sealer(), segment);
         openFile().append(sealed);
         count(sealed.chain(), sealed.bytes());
       }
@@ -257,25 +257,25 @@ final class Edition {
   /** An edition with no segment needs no file. */
   private SegmentFile openFile() throws IOException {
     if (growing == null) {
-      growing = new SegmentFile(shop.room().spool, draft, this::dropDamaged);
+      growing = new SegmentFile(context.room().spool, draft, this::dropDamaged);
       files.add(growing);
     }
     return growing;
   }
 
   private void fail(IOException cause) {
-    shop.log().warn("cannot write a pack: {}", cause.toString());
+    context.log().warn("cannot write a pack: {}", cause.toString());
     if (!(cause instanceof Spool.OutOfFiles)) {
-      shop.room().spool.noteFailure();
+      context.room().spool.noteFailure();
     }
     close();
   }
 
   private void dropDamaged() {
-    shop.log().warn("a pack's file is damaged, so check this disk; the pack is made anew");
+    context.log().warn("a pack's file is damaged, so check this disk; the pack is made anew");
     StoredPack pack = stored;
     if (pack != null) {
-      shop.room().spool.packs.remove(pack);
+      context.room().spool.packs.remove(pack);
     }
     close();
   }
@@ -301,7 +301,7 @@ final class Edition {
   /** At least one segment of a state; null if the edition is closed. */
   @Nullable Stretch hold(int first, int end) {
     Stretch held = holdInFiles(first, end);
-    if (held == null || held.length() < shop.room().budgets.sliceBytes()) {
+    if (held == null || held.length() < context.room().budgets.sliceBytes()) {
       return held;
     }
     downloads.incrementAndGet();
@@ -335,7 +335,7 @@ final class Edition {
   }
 
   private void noteDownload() {
-    awaitedUntilMs = shop.nowMs() + RETURN_MS;
+    awaitedUntilMs = context.nowMs() + RETURN_MS;
     StoredPack pack = stored;
     if (pack != null) {
       pack.noteDownload();
@@ -344,7 +344,7 @@ final class Edition {
 
   /** Whether a follower is reading much of it, or may be back for the rest. */
   boolean isDownloaded() {
-    return downloads.get() > 0 || shop.nowMs() < awaitedUntilMs;
+    return downloads.get() > 0 || context.nowMs() < awaitedUntilMs;
   }
 
   /** Its size for one reader. */
@@ -366,7 +366,7 @@ final class Edition {
     if (!closed) {
       closed = true;
       errand = null;
-      scribe.close();
+      writer.close();
       files.forEach(SegmentFile::release);
     }
   }

@@ -55,19 +55,19 @@ final class Editions {
     }
   }
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final BuildId build;
   private final List<Side> sides = new ArrayList<>();
   private volatile @Nullable Edition current;
   private volatile long heapBytes;
   private volatile long fileBytes;
 
-  Editions(Workshop shop, BuildId build) {
-    this.shop = shop;
+  Editions(ServingContext context, BuildId build) {
+    this.context = context;
     this.build = build;
   }
 
-  /** It may be in the press still. Any thread may call this, and the next two. */
+  /** It may still be under way. Any thread may call this, and the next two. */
   @Nullable Edition current() {
     return current;
   }
@@ -129,7 +129,7 @@ final class Editions {
     }
     int records = recordsAfter(need.after(), view);
     if (records <= FEW_RECORDS || view.bytesOfGaps(build, need) > FEW_GAP_BYTES) {
-      return addSide(new Edition(shop, build, need));
+      return addSide(new Edition(context, build, need));
     }
     // Reading up to twice as much costs a follower less than waiting for an edition of its own.
     joined =
@@ -143,18 +143,18 @@ final class Editions {
     }
     long earlier = Math.max(0, need.after() - (view.end() - need.after()) / 4);
     boolean addsLittle = 2 * recordsAfter(earlier, view) <= 3 * records;
-    return addSide(new Edition(shop, build, Need.allAfter(addsLittle ? earlier : need.after())));
+    return addSide(new Edition(context, build, Need.allAfter(addsLittle ? earlier : need.after())));
   }
 
   private int recordsAfter(long record, View view) {
-    return shop.shelf().sequences(build, record, view.end(), COUNTED_RECORDS).size();
+    return context.shelf().sequences(build, record, view.end(), COUNTED_RECORDS).size();
   }
 
   private boolean isJoinable(Side side, Need need) {
     Edition edition = side.edition;
     boolean wastesLittle =
         edition.from == need.after()
-            || shop.nowMs() - side.sinceMs < JOINABLE_MS
+            || context.nowMs() - side.sinceMs < JOINABLE_MS
             || edition.bytes() < JOINABLE_BYTES
             || !edition.state().isWhole();
     return !edition.hasPack && !side.isSuperseded && edition.meets(need) && wastesLittle;
@@ -163,7 +163,7 @@ final class Editions {
   private @Nullable Edition use(Predicate<Side> fits) {
     for (Side side : sides) {
       if (fits.test(side)) {
-        side.usedAtMs = shop.nowMs();
+        side.usedAtMs = context.nowMs();
         return side.edition;
       }
     }
@@ -181,13 +181,13 @@ final class Editions {
     if (sides.size() == MAX_SIDE_EDITIONS) {
       return null;
     }
-    sides.add(new Side(edition, shop.nowMs()));
+    sides.add(new Side(edition, context.nowMs()));
     return edition;
   }
 
   /** Of those that are being downloaded the youngest, so that a slow reader gets to an end. */
   private Comparator<Side> firstToGo() {
-    long dearSinceMs = shop.nowMs() - DEAR_MS;
+    long dearSinceMs = context.nowMs() - DEAR_MS;
     return Comparator.comparing((Side side) -> side.edition.isDownloaded())
         .thenComparing(
             side ->
@@ -212,8 +212,8 @@ final class Editions {
   void prune() {
     for (Side side : sides) {
       boolean isLong = side.edition.bytes() > LONG_BYTES && side.edition.state().isWhole();
-      boolean isIdle = shop.nowMs() - side.usedAtMs > IDLE_MS;
-      if (shop.nowMs() - side.sinceMs > KEEP_MS
+      boolean isIdle = context.nowMs() - side.usedAtMs > IDLE_MS;
+      if (context.nowMs() - side.sinceMs > KEEP_MS
           && (isIdle || isLong)
           && !side.edition.isDownloaded()) {
         side.edition.close();

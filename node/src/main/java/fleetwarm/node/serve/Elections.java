@@ -25,7 +25,7 @@ final class Elections {
 
   private static final long LONGEST_BEAT_MS = Stance.LEASE_MS / 3;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Revocations revocations;
   private final Readings readings;
   private final NoteReader notes;
@@ -39,7 +39,7 @@ final class Elections {
   private volatile long listensUntilMs = Long.MIN_VALUE;
 
   Elections(
-      Workshop shop,
+      ServingContext context,
       Revocations revocations,
       Readings readings,
       NoteReader notes,
@@ -47,16 +47,16 @@ final class Elections {
     this.repairs = repairs;
     this.notes = notes;
     this.readings = readings;
-    this.shop = shop;
+    this.context = context;
     this.revocations = revocations;
     beat(/* isReady= */ false);
   }
 
   /** Call it often, from one thread. A node that has never had a build has missed no seeder. */
   void beat(boolean isReady) {
-    long nowMs = shop.nowMs();
+    long nowMs = context.nowMs();
     if (!isReady || nowMs - beatAtMs > LONGEST_BEAT_MS) {
-      isUnused = isUnused && shop.shelf().builds().isEmpty();
+      isUnused = isUnused && context.shelf().builds().isEmpty();
       listensUntilMs = isUnused ? Long.MIN_VALUE : nowMs + LISTEN_MS;
     }
     beatAtMs = nowMs;
@@ -64,7 +64,7 @@ final class Elections {
 
   void hear(Bid bid, Reply reply) {
     boolean asksForAPlace = bid.stance() == Stance.STARTING || bid.stance() == Stance.RUNNING;
-    long nowMs = shop.nowMs();
+    long nowMs = context.nowMs();
     if (asksForAPlace && (nowMs < listensUntilMs || nowMs - beatAtMs > LONGEST_BEAT_MS)) {
       reply.answer(
           new Answer.Refused(Answer.Reason.NOT_READY, "the node has yet to hear who seeds"));
@@ -78,7 +78,8 @@ final class Elections {
       reply.answer(answer);
       return;
     }
-    shop.replica()
+    context
+        .replica()
         .withReplica(
             replica -> {
               // On the small side of a partition, a seeder could save nothing.
@@ -115,17 +116,17 @@ final class Elections {
     if (revocations.has(bid.fingerprint())) {
       return new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS);
     }
-    Holding build = shop.shelf().build(bid.fingerprint());
+    Holding build = context.shelf().build(bid.fingerprint());
     Contest contest = new Contest(build.id(), bid.cohort());
     BuildNotes told = notes.status(build, 0, 0).notes();
-    Round stamped = contest.stamped(shop.shelf());
+    Round stamped = contest.stamped(context.shelf());
     Round noted = contest.noted(told);
     Election election = electionOf(contest);
     synchronized (election) {
       boolean hadGivenUp = election.hasGivenUp();
-      election.learn(stamped, shop.nowMs());
-      if (noted.number() > election.round().number() && contest.hasCode(shop.shelf())) {
-        election.learn(noted, shop.nowMs());
+      election.learn(stamped, context.nowMs());
+      if (noted.number() > election.round().number() && contest.hasCode(context.shelf())) {
+        election.learn(noted, context.nowMs());
       }
       election.reseed(told.repair().request());
       tellRepairs(contest, election.round());
@@ -133,10 +134,11 @@ final class Elections {
           election.hear(
               bid,
               rank,
-              () -> !contest.hasOnlyUnfinishedRuns(told) && contest.hasCode(shop.shelf()),
-              shop.nowMs());
+              () -> !contest.hasOnlyUnfinishedRuns(told) && contest.hasCode(context.shelf()),
+              context.nowMs());
       if (election.hasGivenUp() && !hadGivenUp) {
-        shop.log()
+        context
+            .log()
             .warn(
                 "{} seeders of {} have died unfinished, so no more will be replaced; retire that build to try again",
                 Losses.MOST_DEATHS,
@@ -149,9 +151,9 @@ final class Elections {
   /** It reads nothing from the disk. */
   private Answer answerSeeder(Bid bid) {
     Election election =
-        electionOf(new Contest(shop.shelf().build(bid.fingerprint()).id(), bid.cohort()));
+        electionOf(new Contest(context.shelf().build(bid.fingerprint()).id(), bid.cohort()));
     synchronized (election) {
-      return election.hear(bid, /* rank= */ 0, () -> false, shop.nowMs());
+      return election.hear(bid, /* rank= */ 0, () -> false, context.nowMs());
     }
   }
 
@@ -160,19 +162,19 @@ final class Elections {
    * or saved code. An empty build needs no stamp, as nobody takes it for seeded.
    */
   void store(Hash fingerprint, String cohort, Scope scope) {
-    Holding build = shop.shelf().build(fingerprint);
+    Holding build = context.shelf().build(fingerprint);
     Contest contest = new Contest(build.id(), cohort);
     Election election = knownElection(contest);
     if (election != null && build.entries() > 0) {
-      shop.replica().withReplica(replica -> store(contest, election, scope, replica));
+      context.replica().withReplica(replica -> store(contest, election, scope, replica));
     }
   }
 
   private void store(Contest contest, Election election, Scope scope, Replica replica) {
-    Round stamped = contest.stamped(shop.shelf());
+    Round stamped = contest.stamped(context.shelf());
     Round round;
     synchronized (election) {
-      election.learn(stamped, shop.nowMs());
+      election.learn(stamped, context.nowMs());
       round = election.round();
     }
     if (round.number() > stamped.number()) {

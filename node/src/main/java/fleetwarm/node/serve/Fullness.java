@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Fullness(@Nullable String node, List<String> builds, boolean packs) {
   private static final int MAX_REASONS = 4;
 
-  static Fullness of(Collection<Holding> all, Scope scope, Storeroom room) {
+  static Fullness of(Collection<Holding> all, Scope scope, Resources room) {
     Quotas quotas = room.quotas;
     List<Holding> seen =
         all.stream().filter(build -> scope.admits(build.id().fingerprint())).toList();

@@ -18,7 +18,11 @@ final class Laggards {
    * each with a view that speaks for them, or are refused.
    */
   static List<Poll> holdBack(
-      List<Poll> polls, View view, Workshop shop, FeedLag lag, BiConsumer<View, List<Poll>> later) {
+      List<Poll> polls,
+      View view,
+      ServingContext context,
+      FeedLag lag,
+      BiConsumer<View, List<Poll>> later) {
     List<Poll> prompt = new ArrayList<>();
     Map<Hash, List<Poll>> lagging = new LinkedHashMap<>();
     for (Poll poll : polls) {
@@ -28,9 +32,10 @@ final class Laggards {
     }
     lagging.forEach(
         (build, its) -> {
-          long sinceMs = shop.nowMs();
-          Runnable pull = shop.begin(Steps.Step.PULL);
-          shop.replica()
+          long sinceMs = context.nowMs();
+          Runnable pull = context.begin(Steps.Step.PULL);
+          context
+              .replica()
               .completeView(
                   build,
                   next -> {

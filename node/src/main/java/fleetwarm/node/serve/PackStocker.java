@@ -29,14 +29,14 @@ final class PackStocker {
   /** A pack that is only a little out of date is planned anew so often at most. */
   private static final long REPLAN_MS = 3_600_000;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final PackFolder folder;
   private final Usage usage;
   private final Revocations revocations;
   private final TallyCache tallies;
   private final Runnable permitHolder = this::afterSlice;
   private final Map<BuildId, Long> triedAtMs = new HashMap<>();
-  private volatile @Nullable Printing running;
+  private volatile @Nullable PackJob running;
   private long idleUntilMs = Long.MIN_VALUE;
 
   // The log ended here so long ago, and it had reached quietEnd one look earlier.
@@ -44,48 +44,48 @@ final class PackStocker {
   private long lookedEnd;
   private long quietEnd;
 
-  PackStocker(Workshop shop, Usage usage, Revocations revocations, TallyCache tallies) {
-    this.shop = shop;
+  PackStocker(ServingContext context, Usage usage, Revocations revocations, TallyCache tallies) {
+    this.context = context;
     this.usage = usage;
     this.revocations = revocations;
     this.tallies = tallies;
-    folder = shop.room().spool.packs;
-    lookedAtMs = shop.nowMs();
+    folder = context.room().spool.packs;
+    lookedAtMs = context.nowMs();
   }
 
   /** Call every second. The view is null while the node is not ready. */
   void tend(@Nullable View view) {
-    folder.trim(shop::isRetired);
-    Printing now = running;
+    folder.trim(context::isRetired);
+    PackJob now = running;
     if (now != null) {
-      if (now.progress() == Progress.MORE && !shop.room().isCongested(shop.nowMs())) {
+      if (now.progress() == Progress.MORE && !context.room().isCongested(context.nowMs())) {
         return;
       }
       end(now);
     }
-    if (view != null && shop.nowMs() - lookedAtMs >= QUIET_MS) {
-      lookedAtMs = shop.nowMs();
+    if (view != null && context.nowMs() - lookedAtMs >= QUIET_MS) {
+      lookedAtMs = context.nowMs();
       quietEnd = lookedEnd;
       lookedEnd = view.end();
     }
-    if (view != null && quietEnd > 0 && shop.nowMs() >= idleUntilMs) {
-      triedAtMs.values().removeIf(atMs -> shop.nowMs() - atMs >= RETRY_MS);
+    if (view != null && quietEnd > 0 && context.nowMs() >= idleUntilMs) {
+      triedAtMs.values().removeIf(atMs -> context.nowMs() - atMs >= RETRY_MS);
       readLabels(view);
       beginNext(view);
     }
   }
 
   private void afterSlice() {
-    Printing now = running;
+    PackJob now = running;
     if (now != null && now.progress() != Progress.MORE) {
-      shop.room().permits.giveBack(permitHolder);
+      context.room().permits.giveBack(permitHolder);
     }
   }
 
-  private void end(Printing job) {
+  private void end(PackJob job) {
     running = null;
     job.edition.close();
-    shop.room().permits.giveBack(permitHolder);
+    context.room().permits.giveBack(permitHolder);
     if (job.edition.isStored()) {
       triedAtMs.remove(job.edition.build);
     }
@@ -93,7 +93,7 @@ final class PackStocker {
 
   /** Reads the labels of the packs that an earlier process has left, and drops the unfit. */
   private void readLabels(View view) {
-    Spool spool = shop.room().spool;
+    Spool spool = context.room().spool;
     for (StoredPack pack : folder.all()) {
       if (pack.label == null && spool.surplusFiles() < 0) {
         try {
@@ -101,7 +101,7 @@ final class PackStocker {
           try {
             PackLabel label = PackFooter.read(file, spool).label();
             pack.label = label;
-            if (!label.fits(view, shop.sealer())) {
+            if (!label.fits(view, context.sealer())) {
               folder.remove(pack);
             }
           } finally {
@@ -117,12 +117,12 @@ final class PackStocker {
   private void beginNext(View view) {
     List<Holding> builds =
         usage.lastUsedFirst(
-            shop.shelf().builds().stream()
-                .filter(build -> shop.room().isLarge(build) && build.lastSequence() <= quietEnd)
+            context.shelf().builds().stream()
+                .filter(build -> context.room().isLarge(build) && build.lastSequence() <= quietEnd)
                 .filter(build -> !triedAtMs.containsKey(build.id()))
                 .toList());
     if (!beginAny(builds, view, /* isUrgent= */ true)) {
-      idleUntilMs = shop.nowMs() + QUIET_MS;
+      idleUntilMs = context.nowMs() + QUIET_MS;
       var unused = beginAny(builds, view, /* isUrgent= */ false);
     }
   }
@@ -154,28 +154,29 @@ final class PackStocker {
     }
     long gainedBytes = build.bytes() - label.build().bytes();
     return isUrgent
-        ? gainedBytes > shop.room().budgets.sliceBytes()
-        : (gainedBytes > 0 || pack.hasNewReports) && shop.nowMs() - pack.plannedAtMs >= REPLAN_MS;
+        ? gainedBytes > context.room().budgets.sliceBytes()
+        : (gainedBytes > 0 || pack.hasNewReports)
+            && context.nowMs() - pack.plannedAtMs >= REPLAN_MS;
   }
 
   private void begin(Holding build, String cohort, View view, @Nullable StoredPack last) {
-    Printing job = new Printing(shop, build, view, () -> false, this::afterSlice);
-    if (!shop.room().hasRoomForUnasked(build, shop.nowMs())
-        || !shop.room().permits.take(permitHolder, job::unwrittenBytes)) {
+    PackJob job = new PackJob(context, build, view, () -> false, this::afterSlice);
+    if (!context.room().hasRoomForUnasked(build, context.nowMs())
+        || !context.room().permits.take(permitHolder, job::unwrittenBytes)) {
       return;
     }
-    triedAtMs.put(build.id(), shop.nowMs());
+    triedAtMs.put(build.id(), context.nowMs());
     OptionalLong same = OptionalLong.empty();
     if (last != null) {
       last.hasNewReports = false;
-      last.plannedAtMs = shop.nowMs();
+      last.plannedAtMs = context.nowMs();
       PackLabel label = last.label;
       if (label != null && !label.wasHurried() && label.build().equals(build)) {
         same = OptionalLong.of(label.digest());
       }
     }
     running = job;
-    job.start(new Reports(tallies, build.id(), cohort, shop.nowMs()), same);
+    job.start(new Reports(tallies, build.id(), cohort, context.nowMs()), same);
   }
 
   /** Those that have used the build here. A node that has only pulled it goes by who published. */
@@ -189,7 +190,8 @@ final class PackStocker {
     }
     if (cohorts.isEmpty()) {
       Map<String, Integer> entries = new HashMap<>();
-      shop.shelf()
+      context
+          .shelf()
           .forEachRoutine(
               build.id(), routine -> entries.merge(routine.get(0).cohort(), 1, Integer::sum));
       entries.entrySet().stream()

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Which large packs may be in the press. Each holds its plan in memory meanwhile, and claims the
+ * Which large packs may be built at once. Each holds its plan in memory meanwhile, and claims the
  * room that it has yet to write: packs that fit one at a time could else all stop half built. Any
  * thread may call.
  */

@@ -28,14 +28,14 @@ final class Repairs {
 
   private record Watched(RepairPolicy policy, Repair stored) {}
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Measurements measurements;
   private final InstantSource wallClock;
   private volatile Map<Hash, Watched> watched = Map.of();
   private volatile long dueMs = Long.MIN_VALUE;
 
-  Repairs(Workshop shop, Measurements measurements, InstantSource wallClock) {
-    this.shop = shop;
+  Repairs(ServingContext context, Measurements measurements, InstantSource wallClock) {
+    this.context = context;
     this.measurements = measurements;
     this.wallClock = wallClock;
   }
@@ -61,29 +61,29 @@ final class Repairs {
 
   /** Call it often, from one thread, while the node is ready. */
   void beat() {
-    if (shop.nowMs() >= dueMs) {
+    if (context.nowMs() >= dueMs) {
       dueMs = Long.MAX_VALUE;
-      shop.bulk().execute(this::judgeAll);
+      context.bulk().execute(this::judgeAll);
     }
   }
 
   private void judgeAll() {
-    long startMs = shop.nowMs();
+    long startMs = context.nowMs();
     Map<Hash, Watched> next = new HashMap<>();
     measurements
         .byBuild(startMs)
         .forEach((fingerprint, reports) -> next.put(fingerprint, judge(fingerprint, reports)));
     watched = next;
-    dueMs = startMs + Math.max(LEAST_PAUSE_MS, TIME_DIVISOR * (shop.nowMs() - startMs));
+    dueMs = startMs + Math.max(LEAST_PAUSE_MS, TIME_DIVISOR * (context.nowMs() - startMs));
   }
 
   private Watched judge(Hash fingerprint, List<Measurement> reports) {
-    BuildId build = shop.shelf().build(fingerprint).id();
+    BuildId build = context.shelf().build(fingerprint).id();
     Watched before = watched.get(fingerprint);
     RepairPolicy policy = before != null ? before.policy() : new RepairPolicy();
-    Repair stored = stored(shop.shelf(), build);
+    Repair stored = stored(context.shelf(), build);
     // A build that was retired meanwhile must not come back for a note.
-    if (shop.shelf().build(fingerprint).entries() > 0) {
+    if (context.shelf().build(fingerprint).entries() > 0) {
       store(build, stored, policy.judge(stored, reports, wallClock.millis()));
     }
     return new Watched(policy, stored);
@@ -91,7 +91,7 @@ final class Repairs {
 
   /** Hears that one of a build's cohorts has been seeded for a {@link Repair#request}. */
   void seeded(BuildId build, int request) {
-    Repair stored = stored(shop.shelf(), build);
+    Repair stored = stored(context.shelf(), build);
     store(build, stored, RepairPolicy.afterSeeding(stored, request, wallClock.millis()));
   }
 
@@ -105,7 +105,7 @@ final class Repairs {
               build.epoch(),
               List.of(note.entry(build.fingerprint(), "")),
               List.of(note.chunk()));
-      shop.replica().withReplica(replica -> replica.publish(publish, answer -> {}));
+      context.replica().withReplica(replica -> replica.publish(publish, answer -> {}));
     }
   }
 

@@ -51,7 +51,7 @@ public final class Service {
   /** They need no key, and each reads every build. */
   private static final int MAX_SCRAPES = 16;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Supplier<Standing> standing;
   private final Channels channels;
   private final Usage usage;
@@ -78,37 +78,38 @@ public final class Service {
   private String loggedFullness = "";
 
   /** {@code standing} must be safe to call from any thread. */
-  public Service(Workshop shop, Supplier<Standing> standing, InstantSource wallClock) {
-    this.shop = shop;
+  public Service(ServingContext context, Supplier<Standing> standing, InstantSource wallClock) {
+    this.context = context;
     this.standing = standing;
-    channels = new Channels(shop);
-    pacer = new PublishPacer(channels.lag, shop::nowMs);
-    usage = new Usage(shop, wallClock);
+    channels = new Channels(context);
+    pacer = new PublishPacer(channels.lag, context::nowMs);
+    usage = new Usage(context, wallClock);
     stamps = new Stamps(wallClock);
-    notes = new NoteReader(shop.shelf());
-    shop.replica()
+    notes = new NoteReader(context.shelf());
+    context
+        .replica()
         .withStore(
             store ->
                 store.onDrop(
                     build -> RetiredReleases.add(store, build, notes.status(build, 0, 0))));
-    revocations = new Revocations(shop.shelf());
-    readings = new Readings(shop.workers(), MAX_READINGS, shop.log());
-    hints = new Readings(shop.bulk(), MAX_FETCHES, shop.log());
-    scrapes = new Readings(shop.workers(), MAX_SCRAPES, shop.log());
-    relayed = new Readings(shop.workers(), MAX_FETCHES, shop.log());
-    repairs = new Repairs(shop, measurements, wallClock);
-    elections = new Elections(shop, revocations, readings, notes, repairs);
-    forebears = new Forebears(shop.shelf(), notes);
-    stocker = new PackStocker(shop, usage, revocations, channels.tallies);
-    warmUp = new WarmUp(shop, usage, channels);
-    shop.replica().withReplica(replica -> replica.share(usage, channels.lag, wallClock));
+    revocations = new Revocations(context.shelf());
+    readings = new Readings(context.workers(), MAX_READINGS, context.log());
+    hints = new Readings(context.bulk(), MAX_FETCHES, context.log());
+    scrapes = new Readings(context.workers(), MAX_SCRAPES, context.log());
+    relayed = new Readings(context.workers(), MAX_FETCHES, context.log());
+    repairs = new Repairs(context, measurements, wallClock);
+    elections = new Elections(context, revocations, readings, notes, repairs);
+    forebears = new Forebears(context.shelf(), notes);
+    stocker = new PackStocker(context, usage, revocations, channels.tallies);
+    warmUp = new WarmUp(context, usage, channels);
+    context.replica().withReplica(replica -> replica.share(usage, channels.lag, wallClock));
   }
 
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
     channels.beat();
     pacer.beat();
-    shop.replica().withStore(store -> pacer.noteStore(store.bytes(), 0));
+    context.replica().withStore(store -> pacer.noteStore(store.bytes(), 0));
     elections.beat(standing.get().isReady());
     if (standing.get().isReady()) {
       repairs.beat();
@@ -119,8 +120,8 @@ public final class Service {
     if (++beats % BEATS_PER_SECOND == 0) {
       noteFollowers();
       usage.save();
-      confirmations.forgetOld(shop.nowMs());
-      measurements.forgetOld(shop.nowMs());
+      confirmations.forgetOld(context.nowMs());
+      measurements.forgetOld(context.nowMs());
       channels.tallies.tend();
       channels.freeDisk();
       logFullness();
@@ -141,14 +142,14 @@ public final class Service {
     }
     loggedFullness = words;
     if (words.isEmpty()) {
-      shop.log().info("there is room again");
+      context.log().info("there is room again");
     } else {
-      shop.log().warn("full: {}; retire a build to make room", words);
+      context.log().warn("full: {}; retire a build to make room", words);
     }
   }
 
   private Fullness fullness(Scope scope) {
-    return Fullness.of(shop.shelf().builds(), scope, shop.room());
+    return Fullness.of(context.shelf().builds(), scope, context.room());
   }
 
   public void handle(Request request, Reply reply) {
@@ -160,14 +161,16 @@ public final class Service {
       } else if (request instanceof Request.StatusPage page) {
         withStatus(
             reply.scope(),
-            held -> notes.pageAfter(page.after(), held, shop::nowMs),
+            held -> notes.pageAfter(page.after(), held, context::nowMs),
             status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups =
-            attendance.groups(shop.nowMs()).stream()
+            attendance.groups(context.nowMs()).stream()
                 .filter(group -> reply.scope().admits(group.fingerprint()))
                 .toList();
-        shop.replica().withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
+        context
+            .replica()
+            .withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (request instanceof Request.ListConfirmations asked) {
         listConfirmations(asked.fingerprint(), reply);
       } else if (request instanceof Request.Measure measure) {
@@ -176,7 +179,7 @@ public final class Service {
         scrapes.answer(reply, () -> measurements.savings(reply.scope()));
       } else if (request instanceof Request.Retire retire) {
         noteFollowers();
-        shop.replica().withReplica(replica -> retire(retire, replica, reply));
+        context.replica().withReplica(replica -> retire(retire, replica, reply));
       } else if (request instanceof Request.Members members) {
         members(members, reply);
       } else {
@@ -193,7 +196,8 @@ public final class Service {
   }
 
   private void listConfirmations(Hash build, Reply reply) {
-    shop.replica()
+    context
+        .replica()
         .withReplica(
             replica -> {
               Member member = replica.member();
@@ -201,7 +205,9 @@ public final class Service {
                   reply,
                   () ->
                       new Confirmations(
-                          member, revocations.has(build), confirmations.of(build, shop.nowMs())));
+                          member,
+                          revocations.has(build),
+                          confirmations.of(build, context.nowMs())));
             });
   }
 
@@ -224,8 +230,8 @@ public final class Service {
 
   /** A build that has nothing stored saves nothing, and a reader could make up any number. */
   private void measure(Request.Measure request, Reply reply) {
-    if (shop.shelf().build(request.fingerprint()).entries() > 0) {
-      measurements.add(request.fingerprint(), request.measurement(), shop.nowMs());
+    if (context.shelf().build(request.fingerprint()).entries() > 0) {
+      measurements.add(request.fingerprint(), request.measurement(), context.nowMs());
     }
     reply.answer(repairs.advise(request.fingerprint(), request.measurement()));
   }
@@ -237,7 +243,7 @@ public final class Service {
     } else if (named != null) {
       named.names().forEach(Service::checkAddress);
     }
-    shop.replica().withReplica(replica -> replica.members(request, reply::answer));
+    context.replica().withReplica(replica -> replica.members(request, reply::answer));
   }
 
   private static void checkAddress(String name) {
@@ -255,7 +261,7 @@ public final class Service {
     } else if (request instanceof Request.Follow follow && !Onlooker.isMarked(follow.cohort())) {
       usage.touch(follow.fingerprint(), follow.cohort());
       if (follow.state().equals(Census.REVOKED) && reply.confirmsTruly()) {
-        confirmations.note(follow.fingerprint(), reply.caller(), shop.nowMs());
+        confirmations.note(follow.fingerprint(), reply.caller(), context.nowMs());
       }
     } else if (request instanceof Request.FetchRoutine fetch
         && !Onlooker.isMarked(fetch.cohort())) {
@@ -265,7 +271,9 @@ public final class Service {
 
   /** A quiet follower asks seldom, but uses its build for as long as it is there. */
   private void noteFollowers() {
-    attendance.feeds(shop.nowMs()).forEach(feed -> usage.touch(feed.fingerprint(), feed.cohort()));
+    attendance
+        .feeds(context.nowMs())
+        .forEach(feed -> usage.touch(feed.fingerprint(), feed.cohort()));
   }
 
   private static boolean hasCode(Request.Publish publish) {
@@ -286,7 +294,8 @@ public final class Service {
           fetch.fingerprint(),
           revocations.guard(
               fetch.fingerprint(),
-              view -> view.vouchFor(Fetch.byName(shop.shelf(), fetch.fingerprint(), fetch.name()))),
+              view ->
+                  view.vouchFor(Fetch.byName(context.shelf(), fetch.fingerprint(), fetch.name()))),
           reply);
     } else if (request instanceof Request.FetchRoutine fetch) {
       Function<View, Answer> read = view -> view.vouchFor(byRoutine(fetch));
@@ -300,7 +309,8 @@ public final class Service {
     } else if (request instanceof Request.Nearest nearest) {
       findNearest(nearest, reply);
     } else if (request instanceof Request.Inherit heir) {
-      shop.replica()
+      context
+          .replica()
           .completeView(
               heir.fingerprint(),
               view -> hints.answer(reply, () -> forebears.answer(heir, view)),
@@ -317,9 +327,9 @@ public final class Service {
       return;
     }
     // Polls are looked at once a beat, and must be answered within their wait.
-    Poll poll = new Poll(follow, bookmark, shop.nowMs() + follow.waitMs() - BEAT_MS, reply);
+    Poll poll = new Poll(follow, bookmark, context.nowMs() + follow.waitMs() - BEAT_MS, reply);
     if (!Onlooker.isMarked(follow.cohort()) && !poll.isBesideAPack()) {
-      attendance.note(follow, reply, shop.nowMs());
+      attendance.note(follow, reply, context.nowMs());
     }
     channels.follow(poll);
   }
@@ -356,7 +366,8 @@ public final class Service {
   }
 
   private void store(Request.Publish publish, Scope scope, long pacedBytes, Consumer<Answer> then) {
-    shop.replica()
+    context
+        .replica()
         .withReplicaAndStore(
             publish.entries().size() > FEW_ENTRIES,
             (replica, store) -> {
@@ -392,10 +403,10 @@ public final class Service {
   private Answer.Found byRoutine(Request.FetchRoutine fetch) {
     Channel channel = channels.of(fetch.fingerprint(), fetch.cohort());
     return Fetch.byRoutine(
-        shop.shelf(),
+        context.shelf(),
         channel.build,
         fetch.routine(),
-        channel.reports.ranking(shop.shelf()),
+        channel.reports.ranking(context.shelf()),
         fetch.limit());
   }
 
@@ -409,7 +420,8 @@ public final class Service {
       finish.accept(new Refused(Reason.BUSY, "too many fetches are waiting"));
       return;
     }
-    shop.replica()
+    context
+        .replica()
         .completeView(
             build,
             view -> readings.run(reply::isAbandoned, () -> read.apply(view), finish, finish),
@@ -417,18 +429,20 @@ public final class Service {
   }
 
   private void report(Request.Report report, Reply reply) {
-    Holding build = shop.shelf().build(report.fingerprint());
+    Holding build = context.shelf().build(report.fingerprint());
     if (build.entries() > 0 && !report.outcomes().isEmpty()) {
       Channel channel = channels.of(report.fingerprint(), report.cohort());
       channel.reports.add(report.outcomes(), build.entries());
-      shop.room()
+      context
+          .room()
           .spool
           .packs
           .of(channel.build, channel.cohort)
           .forEach(pack -> pack.hasNewReports = true);
     }
     long epoch = build.id().epoch();
-    shop.replica()
+    context
+        .replica()
         .withReplica(replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch)));
   }
 
@@ -448,12 +462,12 @@ public final class Service {
       Consumer<Optional<Stretch>> then,
       Consumer<Refused> onRefusal) {
     relayed.run(
-        isAbandoned, () -> Optional.ofNullable(shop.room().spool.find(nonce)), then, onRefusal);
+        isAbandoned, () -> Optional.ofNullable(context.room().spool.find(nonce)), then, onRefusal);
   }
 
   /** Whoever reads a {@link Stretch} waits for the disk. */
   public Waits diskWaits() {
-    return shop.room().spool.waits;
+    return context.room().spool.waits;
   }
 
   public Standing standing() {
@@ -462,7 +476,7 @@ public final class Service {
 
   /** Whether it has lately refused a follower for want of room. */
   public boolean turnsFollowersAway() {
-    return shop.room().spool.hasTurnedAway();
+    return context.room().spool.hasTurnedAway();
   }
 
   /** Whether the packs that were in use before this start are at hand again. */
@@ -491,7 +505,7 @@ public final class Service {
     } else {
       withStatus(
           reply.scope(),
-          held -> notes.selectBeforePages(usage.lastUsedFirst(held), shop::nowMs),
+          held -> notes.selectBeforePages(usage.lastUsedFirst(held), context::nowMs),
           status -> readings.answer(reply, status));
     }
   }
@@ -511,7 +525,8 @@ public final class Service {
       Scope scope,
       Function<List<Holding>, NoteReader.Selection> choice,
       Consumer<Supplier<NodeStatus>> then) {
-    shop.replica()
+    context
+        .replica()
         .withReplica(
             replica -> {
               Member member = replica.member();
@@ -530,7 +545,7 @@ public final class Service {
       Scope scope,
       Function<List<Holding>, NoteReader.Selection> choice) {
     List<Holding> held =
-        shop.shelf().builds().stream()
+        context.shelf().builds().stream()
             .filter(build -> scope.admits(build.id().fingerprint()))
             .filter(build -> !build.id().fingerprint().equals(BallotBox.BUILD))
             .toList();
@@ -563,7 +578,7 @@ public final class Service {
   }
 
   public Gauges gauges() {
-    Storeroom room = shop.room();
+    Resources room = context.room();
     return new Gauges(
         channels.heapBytes() + room.tables.bytes(),
         room.spool.bytes() + room.spool.packs.bytes(),
@@ -571,10 +586,10 @@ public final class Service {
         room.quotas.diskBytes(),
         pacer.bytesPerSecond(),
         fullness(Scope.ALL),
-        attendance.groups(shop.nowMs()),
+        attendance.groups(context.nowMs()),
         attendance.services(),
         measurements.savings(Scope.ALL),
-        shop.shelf().builds().stream().map(this::sizeOf).toList());
+        context.shelf().builds().stream().map(this::sizeOf).toList());
   }
 
   private Gauges.Size sizeOf(Holding build) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * call. None waits for the disk while it holds the lock, which all of the node's threads need.
  */
 public final class Spool implements AutoCloseable {
-  /** A build at its quota fits with room to spare, while its next pack is being pressed. */
+  /** A build at its quota fits with room to spare, while its next pack is being built. */
   private static final int BUILDS_OF_ROOM = 5;
 
   private static final long LEAST_LIMIT_BYTES = 1L << 30;

@@ -15,8 +15,8 @@ final class Tables {
   private record Kept(SegmentWriter writer, long bytes) {}
 
   private final Budgets budgets;
-  private final Map<Scribe, Kept> oldestFirst = new LinkedHashMap<>();
-  private final Map<Scribe, Kept> lent = new HashMap<>();
+  private final Map<ChainWriter, Kept> oldestFirst = new LinkedHashMap<>();
+  private final Map<ChainWriter, Kept> lent = new HashMap<>();
   private long bytes;
 
   Tables(Budgets budgets) {
@@ -24,7 +24,7 @@ final class Tables {
   }
 
   /** Until it is back it counts but cannot be dropped, as that would free nothing. */
-  synchronized @Nullable SegmentWriter lend(Scribe owner) {
+  synchronized @Nullable SegmentWriter lend(ChainWriter owner) {
     Kept kept = oldestFirst.remove(owner);
     if (kept == null) {
       return null;
@@ -34,7 +34,7 @@ final class Tables {
   }
 
   /** The writer must have been flushed. */
-  synchronized void keep(Scribe owner, SegmentWriter writer) {
+  synchronized void keep(ChainWriter owner, SegmentWriter writer) {
     forget(owner);
     if (writer.heapBytes() < budgets.tableBytes()) {
       oldestFirst.put(owner, new Kept(writer, writer.heapBytes()));
@@ -46,7 +46,7 @@ final class Tables {
     }
   }
 
-  synchronized void forget(Scribe owner) {
+  synchronized void forget(ChainWriter owner) {
     Kept kept = lent.containsKey(owner) ? lent.remove(owner) : oldestFirst.remove(owner);
     bytes -= kept == null ? 0 : kept.bytes();
   }

@@ -40,13 +40,13 @@ final class TallyCache {
     }
   }
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Map<Key, Kept> oldestFirst = new LinkedHashMap<>(16, 0.75f, true);
   private final AtomicLong unsavedBytes = new AtomicLong();
   private long heapBytes;
 
-  TallyCache(Workshop shop) {
-    this.shop = shop;
+  TallyCache(ServingContext context) {
+    this.context = context;
   }
 
   /** It may read the disk, as may the next. */
@@ -63,7 +63,7 @@ final class TallyCache {
   private Kept load(BuildId build, String cohort) {
     Key key = new Key(build, NOTES + cohort);
     Kept kept = find(key);
-    return kept != null ? kept : keep(key, new Tallies(shop.shelf().note(build, key.note())));
+    return kept != null ? kept : keep(key, new Tallies(context.shelf().note(build, key.note())));
   }
 
   private synchronized @Nullable Kept find(Key key) {
@@ -71,7 +71,7 @@ final class TallyCache {
   }
 
   private synchronized Kept keep(Key key, Tallies loaded) {
-    return oldestFirst.computeIfAbsent(key, absent -> new Kept(key, loaded, shop.nowMs()));
+    return oldestFirst.computeIfAbsent(key, absent -> new Kept(key, loaded, context.nowMs()));
   }
 
   private synchronized Tallies count(Kept kept) {
@@ -81,7 +81,7 @@ final class TallyCache {
       heapBytes += kept.countedBytes;
     }
     Iterator<Kept> all = oldestFirst.values().iterator();
-    while (heapBytes > shop.room().budgets.talliesBytes()) {
+    while (heapBytes > context.room().budgets.talliesBytes()) {
       Kept oldest = all.next();
       all.remove();
       heapBytes -= oldest.countedBytes;
@@ -94,10 +94,10 @@ final class TallyCache {
   synchronized void tend() {
     for (Iterator<Kept> all = oldestFirst.values().iterator(); all.hasNext(); ) {
       Kept kept = all.next();
-      if (shop.isRetired(kept.key.build())) {
+      if (context.isRetired(kept.key.build())) {
         all.remove();
         heapBytes -= kept.countedBytes;
-      } else if (shop.nowMs() - kept.savedAtMs >= SAVE_INTERVAL_MS) {
+      } else if (context.nowMs() - kept.savedAtMs >= SAVE_INTERVAL_MS) {
         save(kept);
       }
     }
@@ -110,19 +110,20 @@ final class TallyCache {
   /** Reports only rank variants, so they are dropped sooner than pile up before a busy store. */
   private void save(Kept kept) {
     long version = kept.tallies.version();
-    if (version != kept.savedVersion && unsavedBytes.get() < shop.room().budgets.talliesBytes()) {
+    if (version != kept.savedVersion
+        && unsavedBytes.get() < context.room().budgets.talliesBytes()) {
       kept.savedVersion = version;
-      kept.savedAtMs = shop.nowMs();
+      kept.savedAtMs = context.nowMs();
       Key key = kept.key;
       byte[] bytes = kept.tallies.encode();
       unsavedBytes.addAndGet(bytes.length);
-      shop.replica().withStore(store -> write(store, key, bytes));
+      context.replica().withStore(store -> write(store, key, bytes));
     }
   }
 
   /** No quota counts them, so a full node takes none. */
   private void write(Store store, Key key, byte[] bytes) {
-    if (shop.room().quotas.whyNodeIsFull(store.bytes(), store.freeBytes()) == null) {
+    if (context.room().quotas.whyNodeIsFull(store.bytes(), store.freeBytes()) == null) {
       Set<String> stored = store.noteNames(key.build(), NOTES, STORED_COHORTS);
       if (stored.contains(key.note()) || stored.size() < STORED_COHORTS) {
         store.writeNote(key.build(), key.note(), bytes);

@@ -32,9 +32,9 @@ final class Turn {
   /** Sending to so few costs less than compressing for them. */
   private static final int FEW_FOLLOWERS = 32;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Editions editions;
-  private final Press press;
+  private final PackScheduler scheduler;
   private final Holding build;
   private final View view;
   private final Poll.Crowd crowd;
@@ -44,10 +44,16 @@ final class Turn {
   private long writtenBytes;
 
   /** The build must have been read after the view was taken. */
-  Turn(Workshop shop, Editions editions, Press press, Holding build, View view, Poll.Crowd crowd) {
-    this.shop = shop;
+  Turn(
+      ServingContext context,
+      Editions editions,
+      PackScheduler scheduler,
+      Holding build,
+      View view,
+      Poll.Crowd crowd) {
+    this.context = context;
     this.editions = editions;
-    this.press = press;
+    this.scheduler = scheduler;
     this.build = build;
     this.view = view;
     this.crowd = crowd;
@@ -75,9 +81,9 @@ final class Turn {
       hasMore = true;
       return false;
     }
-    // A reader from another node may only be ahead of the press here.
-    boolean mayBeAhead = begun == null && poll.chain() != 0 && press.progressOf(pack) != null;
-    int limit = shop.room().budgets.answerSegments();
+    // A reader from another node may only be ahead of the job here.
+    boolean mayBeAhead = begun == null && poll.chain() != 0 && scheduler.progressOf(pack) != null;
+    int limit = context.room().budgets.answerSegments();
     return (!mayBeAhead && (isStale ? poll.partial() : poll).send(pack, state, limit, crowd))
         || refuseIfStuck(poll, progress);
   }
@@ -85,7 +91,7 @@ final class Turn {
   private boolean feed(Poll poll, long needed) {
     Need need = view.needOf(poll.bookmark(), build.id());
     long reached = need.after();
-    boolean isDue = shop.nowMs() >= poll.deadlineMs();
+    boolean isDue = context.nowMs() >= poll.deadlineMs();
     Edition edition = editions.continuing(poll.chain(), need);
     if (edition == null && reached >= build.lastSequence()) {
       if (isDue) {
@@ -135,28 +141,28 @@ final class Turn {
 
   private @Nullable Edition pack() {
     if (editions.current() == null) {
-      press.start(build, view);
+      scheduler.start(build, view);
     }
     return editions.current();
   }
 
   private boolean refuseIfStuck(Poll poll, Progress progress) {
-    if (progress != Progress.STUCK || shop.hasRoom(build.id(), /* forPack= */ true)) {
+    if (progress != Progress.STUCK || context.hasRoom(build.id(), /* forPack= */ true)) {
       return false; // With room it lacked only a file, which a later turn will find.
     }
-    if (!shop.room().spool.hasRoom(Spool.Use.SMALL_PACK)) {
-      shop.room().spool.noteTurnedAway();
+    if (!context.room().spool.hasRoom(Spool.Use.SMALL_PACK)) {
+      context.room().spool.noteTurnedAway();
     }
     poll.reply().answer(NO_ROOM);
     return true;
   }
 
   private Progress write(Edition edition) {
-    Progress inPress = press.progressOf(edition);
-    if (inPress != null) {
-      return inPress;
+    Progress ofItsJob = scheduler.progressOf(edition);
+    if (ofItsJob != null) {
+      return ofItsJob;
     }
-    boolean isHurried = crowd.all() <= FEW_FOLLOWERS && shop.room().isCongested(shop.nowMs());
+    boolean isHurried = crowd.all() <= FEW_FOLLOWERS && context.room().isCongested(context.nowMs());
     long before = edition.bytes();
     Progress progress =
         written.computeIfAbsent(edition, first -> edition.extendTo(view, isHurried));

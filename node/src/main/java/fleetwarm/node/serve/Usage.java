@@ -39,7 +39,7 @@ final class Usage implements Uses {
   /** The last use at any node, and the version with which this node learnt of it. */
   private record Known(long atMs, long version) {}
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final InstantSource wallClock;
   private final Map<BuildId, Use> uses = new HashMap<>();
 
@@ -48,14 +48,14 @@ final class Usage implements Uses {
 
   private long version = 1;
 
-  Usage(Workshop shop, InstantSource wallClock) {
-    this.shop = shop;
+  Usage(ServingContext context, InstantSource wallClock) {
+    this.context = context;
     this.wallClock = wallClock;
-    shop.shelf().builds().stream().filter(build -> build.bytes() > 0).forEach(this::of);
+    context.shelf().builds().stream().filter(build -> build.bytes() > 0).forEach(this::of);
   }
 
   synchronized void touch(Hash fingerprint, String cohort) {
-    Holding build = shop.shelf().build(fingerprint);
+    Holding build = context.shelf().build(fingerprint);
     Use use = of(build);
     long beforeMs = use.atMs;
     boolean isFirst = use.cohorts.isEmpty();
@@ -142,9 +142,11 @@ final class Usage implements Uses {
   synchronized void save() {
     uses.keySet()
         .removeIf(
-            build -> shop.shelf().build(build.fingerprint()).bytes() == 0 || shop.isRetired(build));
-    anywhere.keySet().removeIf(shop::isRetired);
-    for (Holding build : shop.shelf().builds()) {
+            build ->
+                context.shelf().build(build.fingerprint()).bytes() == 0
+                    || context.isRetired(build));
+    anywhere.keySet().removeIf(context::isRetired);
+    for (Holding build : context.shelf().builds()) {
       if (build.bytes() > 0) {
         save(build, of(build));
       }
@@ -161,7 +163,7 @@ final class Usage implements Uses {
       ByteWriter out = new ByteWriter().unsigned(use.atMs);
       Lists.write(out, List.copyOf(use.cohorts), (cohort, to) -> to.string(cohort));
       byte[] note = out.unsigned(anywhereMs).toByteArray();
-      shop.replica().withStore(store -> store.writeNote(build.id(), NOTE, note));
+      context.replica().withStore(store -> store.writeNote(build.id(), NOTE, note));
     }
   }
 
@@ -172,7 +174,7 @@ final class Usage implements Uses {
   private Use load(BuildId build) {
     Use use = new Use();
     use.atMs = wallClock.millis();
-    byte[] saved = shop.shelf().note(build, NOTE);
+    byte[] saved = context.shelf().note(build, NOTE);
     if (saved != null) {
       ByteReader in = new ByteReader(saved);
       use.atMs = in.unsigned();

@@ -10,8 +10,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToLongFunction;
 
 /**
- * Has the packs of the latest builds pressed while a node catches up. A herd may be waiting for it,
- * and a cold process can need seconds for a pack.
+ * Has the packs of the latest builds loaded or built while a node catches up. A herd may be waiting
+ * for it, and a cold process can need seconds for a pack.
  */
 final class WarmUp {
   private static final int BUILDS = 4;
@@ -24,7 +24,7 @@ final class WarmUp {
 
   private static final int COHORTS = 4;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Usage usage;
   private final Channels channels;
   private final Queue<Channel> cold = new ConcurrentLinkedQueue<>();
@@ -34,8 +34,8 @@ final class WarmUp {
   private volatile boolean listed;
   private volatile boolean done;
 
-  WarmUp(Workshop shop, Usage usage, Channels channels) {
-    this.shop = shop;
+  WarmUp(ServingContext context, Usage usage, Channels channels) {
+    this.context = context;
     this.usage = usage;
     this.channels = channels;
     List<Holding> latest = latest(usage::lastUsedMs);
@@ -49,7 +49,7 @@ final class WarmUp {
   }
 
   private List<Holding> latest(ToLongFunction<Holding> age) {
-    return shop.shelf().builds().stream()
+    return context.shelf().builds().stream()
         .filter(build -> build.entries() > 0)
         .sorted(Comparator.comparingLong(age).reversed())
         .limit(BUILDS)
@@ -66,7 +66,8 @@ final class WarmUp {
   private void warmWhatWasPulled() {
     for (Holding build : latest(Holding::lastSequence)) {
       Set<String> cohorts = new LinkedHashSet<>(usage.cohorts(build));
-      shop.shelf()
+      context
+          .shelf()
           .forEachRoutine(
               build.id(),
               routine ->
@@ -88,13 +89,13 @@ final class WarmUp {
     }
     if (!caughtUp) {
       caughtUp = true;
-      deadlineMs = shop.nowMs() + PATIENCE_MS;
+      deadlineMs = context.nowMs() + PATIENCE_MS;
       if (!knewItsBuilds) {
-        shop.presses().execute(this::warmWhatWasPulled);
+        context.presses().execute(this::warmWhatWasPulled);
       }
     }
     cold.removeIf(Channel::isWarm);
-    if ((listed && cold.isEmpty()) || shop.nowMs() >= deadlineMs) {
+    if ((listed && cold.isEmpty()) || context.nowMs() >= deadlineMs) {
       cold.clear();
       done = true;
     }
@@ -104,7 +105,7 @@ final class WarmUp {
    * Any thread may call this, once the node has caught up. A new cluster has nothing to wait for.
    */
   boolean isDone() {
-    if (!done && shop.shelf().builds().isEmpty()) {
+    if (!done && context.shelf().builds().isEmpty()) {
       done = true;
     }
     return done;

@@ -26,7 +26,7 @@ class ChannelsTest {
     try (RocksDisk disk = new RocksDisk(folder, Runnable::run, line -> {});
         Spool spool =
             new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs, disk.waits())) {
-      Channels channels = new Channels(shopThatDoesNoWork(new Store(disk), spool));
+      Channels channels = new Channels(contextThatDoesNoWork(new Store(disk), spool));
       channels.follow(boot());
       Channel booting = channels.of(BUILD, "");
       nowMs++;
@@ -43,11 +43,11 @@ class ChannelsTest {
     }
   }
 
-  private Workshop shopThatDoesNoWork(Store store, Spool spool) {
+  private ServingContext contextThatDoesNoWork(Store store, Spool spool) {
     Executor never = task -> {};
     ReplicaThread replica = new ReplicaThread(never, null, store);
-    Storeroom room = new Storeroom(Quotas.STANDARD, Budgets.STANDARD, spool);
-    return new Workshop(
+    Resources room = new Resources(Quotas.STANDARD, Budgets.STANDARD, spool);
+    return new ServingContext(
         store.shelf(), null, replica, never, never, never, room, () -> nowMs, NOPLogger.NOP_LOGGER);
   }
 

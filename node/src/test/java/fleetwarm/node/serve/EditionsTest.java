@@ -38,7 +38,7 @@ class EditionsTest {
 
   private RocksDisk disk;
   private Spool spool;
-  private Workshop shop;
+  private ServingContext context;
   private View view;
   private Editions editions;
   private long nowMs;
@@ -71,12 +71,12 @@ class EditionsTest {
       replicaThread.take().run();
     }
     view = views.get(0);
-    Storeroom room = new Storeroom(Quotas.STANDARD, Budgets.STANDARD, spool);
+    Resources room = new Resources(Quotas.STANDARD, Budgets.STANDARD, spool);
     Sealer sealer = new Sealer(FleetKey.generate());
-    shop =
-        new Workshop(
+    context =
+        new ServingContext(
             store.shelf(), sealer, null, null, null, null, room, () -> nowMs, NOPLogger.NOP_LOGGER);
-    editions = new Editions(shop, BUILD);
+    editions = new Editions(context, BUILD);
   }
 
   @AfterEach
@@ -128,22 +128,22 @@ class EditionsTest {
     Edition old = installAPack();
     long chain = lastChainOf(view.end() - 1);
     Need upToDate = Need.allAfter(view.end());
-    editions.install(new Edition(shop, BUILD, upToDate));
+    editions.install(new Edition(context, BUILD, upToDate));
     assertThat(editions.continuing(chain, upToDate)).isSameAs(old);
 
-    editions.install(new Edition(shop, BUILD, upToDate));
+    editions.install(new Edition(context, BUILD, upToDate));
 
     assertThat(editions.continuing(chain, upToDate)).isNull();
     assertThat(editions.continuing(chain, Need.allAfter(view.end() - 1))).isSameAs(old);
   }
 
   private long lastChainOf(long after) {
-    Names names = new Names(List.of(), shop.shelf(), BUILD, Need.allAfter(after), view.end());
-    return new Scribe(shop, BUILD).write(names, /* isHurried= */ false).get(0).chain();
+    Names names = new Names(List.of(), context.shelf(), BUILD, Need.allAfter(after), view.end());
+    return new ChainWriter(context, BUILD).write(names, /* isHurried= */ false).get(0).chain();
   }
 
   private Edition installAPack() {
-    Edition pack = new Edition(shop, BUILD, Need.allAfter(view.end() - 1));
+    Edition pack = new Edition(context, BUILD, Need.allAfter(view.end() - 1));
     assertThat(pack.extendTo(view, /* isHurried= */ false)).isEqualTo(Edition.Progress.DONE);
     editions.install(pack);
     return pack;

@@ -5,10 +5,10 @@ import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.serve.Budgets;
 import fleetwarm.node.serve.ReplicaThread;
+import fleetwarm.node.serve.Resources;
 import fleetwarm.node.serve.Service;
+import fleetwarm.node.serve.ServingContext;
 import fleetwarm.node.serve.Spool;
-import fleetwarm.node.serve.Storeroom;
-import fleetwarm.node.serve.Workshop;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Sealer;
 import java.io.IOException;
@@ -43,18 +43,18 @@ final class SimService implements AutoCloseable {
     folder.toFile().mkdirs();
     spool =
         new Spool(folder, Quotas.STANDARD, 4_096, node.disk::freeBytes, world::nowMs, new Waits());
-    Workshop shop =
-        new Workshop(
+    ServingContext context =
+        new ServingContext(
             node.store.shelf(),
             setup.sealer(),
             new ReplicaThread(oneThread(world), replica, node.store),
             task -> node.after(extraTurnMs + world.skewed(20), task),
             task -> node.after(extraTurnMs + world.skewed(20), task),
             task -> node.after(world.skewed(80), task),
-            new Storeroom(Quotas.STANDARD, setup.budgets(), spool),
+            new Resources(Quotas.STANDARD, setup.budgets(), spool),
             world::nowMs,
             NOPLogger.NOP_LOGGER);
-    service = new Service(shop, replica::standing, () -> Instant.ofEpochMilli(world.nowMs()));
+    service = new Service(context, replica::standing, () -> Instant.ofEpochMilli(world.nowMs()));
     node.after(0, this::beat);
     node.after(0, this::tendPacks);
   }

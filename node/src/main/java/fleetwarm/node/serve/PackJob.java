@@ -10,10 +10,10 @@ import java.util.function.BooleanSupplier;
  * Plans, writes and stores one pack on the press threads, or loads a stored one. Each slice is a
  * task of its own, so a large pack holds up no other.
  */
-final class Printing {
+final class PackJob {
   final Edition edition;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Holding build;
   private final View view;
   private final BooleanSupplier isHurried;
@@ -27,20 +27,24 @@ final class Printing {
   private long costMs;
   private boolean wasHurried;
 
-  Printing(
-      Workshop shop, Holding build, View view, BooleanSupplier isHurried, Runnable afterSlice) {
+  PackJob(
+      ServingContext context,
+      Holding build,
+      View view,
+      BooleanSupplier isHurried,
+      Runnable afterSlice) {
     this.isHurried = isHurried;
     this.view = view;
-    this.shop = shop;
+    this.context = context;
     this.build = build;
     this.afterSlice = afterSlice;
-    edition = new Edition(shop, build.id(), view);
+    edition = new Edition(context, build.id(), view);
     entries = build.entries();
   }
 
   /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
   void start(Reports reports, OptionalLong served) {
-    Runnable timed = shop.begin(Steps.Step.PACK);
+    Runnable timed = context.begin(Steps.Step.PACK);
     whenWhole =
         () -> {
           timed.run();
@@ -48,15 +52,16 @@ final class Printing {
         };
     later(
         () -> {
-          int places = shop.room().budgets.planPlaces();
+          int places = context.room().budgets.planPlaces();
           PackPlan plan =
-              PackPlan.of(shop.shelf(), build.id(), reports.ranking(shop.shelf()), places);
+              PackPlan.of(context.shelf(), build.id(), reports.ranking(context.shelf()), places);
           digest = plan.digest();
           if (served.equals(OptionalLong.of(digest))) {
             edition.close();
           } else {
-            PackFolder folder = shop.room().spool.packs;
-            boolean isKept = shop.room().isLarge(build) && folder.takes(build.id(), reports.cohort);
+            PackFolder folder = context.room().spool.packs;
+            boolean isKept =
+                context.room().isLarge(build) && folder.takes(build.id(), reports.cohort);
             edition.beginPack(plan, view, isKept ? folder.draft() : null);
           }
         });
@@ -83,17 +88,18 @@ final class Printing {
   }
 
   private void later(Runnable first) {
-    shop.presses()
+    context
+        .presses()
         .execute(
             () -> {
-              long startMs = shop.nowMs();
+              long startMs = context.nowMs();
               if (!edition.isClosed()) {
                 first.run();
               }
               boolean hurries = isHurried.getAsBoolean();
               wasHurried |= hurries;
               Progress made = edition.advance(/* isPack= */ true, hurries);
-              costMs += shop.nowMs() - startMs;
+              costMs += context.nowMs() - startMs;
               if (made == Progress.DONE) {
                 whenWhole.run();
               }

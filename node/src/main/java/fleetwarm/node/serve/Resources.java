@@ -4,7 +4,7 @@ import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.store.Holding;
 
 /** The memory and the disk that all channels share. Any thread may use it. */
-public final class Storeroom {
+public final class Resources {
   private static final long LONG_WAIT_MS = 100;
 
   private static final long CONGESTED_MS = 3_000;
@@ -18,7 +18,7 @@ public final class Storeroom {
 
   private volatile long congestedUntilMs = Long.MIN_VALUE;
 
-  public Storeroom(Quotas quotas, Budgets budgets, Spool spool) {
+  public Resources(Quotas quotas, Budgets budgets, Spool spool) {
     this.quotas = quotas;
     this.budgets = budgets;
     this.spool = spool;

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a channel's pack is built anew, and has it built. Pauses are multiples of what the
- * last pack cost, so pressing takes a bounded share of a core whatever the size of the build.
+ * last pack cost, so building takes a bounded share of a core whatever the size of the build.
  */
-final class Press {
+final class PackScheduler {
   /** A build that gained nothing for so long has probably been seeded. */
   private static final long QUIET_MS = 300;
 
@@ -38,7 +38,7 @@ final class Press {
   /** What a pack was begun with. */
   private record Basis(long entries, long reports) {}
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final Editions editions;
   private final Reports reports;
   private final Runnable afterSlice;
@@ -46,7 +46,7 @@ final class Press {
   /** Stored packs that have yet to be loaded, the oldest first. */
   private final Queue<StoredPack> unloaded = new ArrayDeque<>();
 
-  private @Nullable Printing running;
+  private @Nullable PackJob running;
   private volatile boolean isStuck;
   private Basis begun = new Basis(0, 0);
   private Basis last = begun;
@@ -59,15 +59,15 @@ final class Press {
   private int doublings;
 
   /** {@code afterSlice} must lead to a call of {@link #collect}. */
-  Press(Workshop shop, Editions editions, Reports reports, Runnable afterSlice) {
-    this.shop = shop;
+  PackScheduler(ServingContext context, Editions editions, Reports reports, Runnable afterSlice) {
+    this.context = context;
     this.editions = editions;
     this.reports = reports;
     this.afterSlice = afterSlice;
-    lastAtMs = shop.nowMs();
+    lastAtMs = context.nowMs();
   }
 
-  /** How the edition is getting on if it is in the press, where nobody else may extend it. */
+  /** How the edition is getting on if its job is running, while nobody else may extend it. */
   @Nullable Progress progressOf(Edition edition) {
     return running != null && running.edition.equals(edition) ? running.progress() : null;
   }
@@ -77,33 +77,33 @@ final class Press {
    * is served as far as it goes, and waits for more; a later one is given up.
    */
   void collect() {
-    Printing printing = running;
-    Progress progress = printing == null ? Progress.MORE : printing.progress();
-    if (printing == null || progress == Progress.MORE) {
+    PackJob job = running;
+    Progress progress = job == null ? Progress.MORE : job.progress();
+    if (job == null || progress == Progress.MORE) {
       return;
     }
-    begun = new Basis(printing.entries(), begun.reports());
-    boolean isServed = printing.edition.equals(editions.current());
+    begun = new Basis(job.entries(), begun.reports());
+    boolean isServed = job.edition.equals(editions.current());
     if (progress == Progress.DONE) {
-      servedDigest = printing.digest();
-      wasHurried = printing.wasHurried();
+      servedDigest = job.digest();
+      wasHurried = job.wasHurried();
       if (!isServed) {
-        editions.install(printing.edition);
+        editions.install(job.edition);
         doublings = hasChangedMuch(begun.entries()) ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
       }
-    } else if (isServed && !printing.edition.isClosed()) {
-      isStuck = !shop.hasRoom(printing.edition.build, /* forPack= */ true);
+    } else if (isServed && !job.edition.isClosed()) {
+      isStuck = !context.hasRoom(job.edition.build, /* forPack= */ true);
       if (!isStuck) {
-        printing.resume();
+        job.resume();
       }
       return;
     } else {
-      printing.edition.close();
+      job.edition.close();
     }
     // A pack that was given up is tried again after the usual pause.
-    last = printing.digest() == servedDigest ? begun : last;
-    lastCostMs = Math.max(MIN_COST_MS, printing.costMs());
-    lastAtMs = shop.nowMs();
+    last = job.digest() == servedDigest ? begun : last;
+    lastCostMs = Math.max(MIN_COST_MS, job.costMs());
+    lastAtMs = context.nowMs();
     end();
   }
 
@@ -116,16 +116,16 @@ final class Press {
   void keepFresh(Holding build, View view, long bootedAtMs) {
     if (build.entries() != entriesSeen) {
       entriesSeen = build.entries();
-      grewAtMs = shop.nowMs();
+      grewAtMs = context.nowMs();
     }
     long quietMs = Math.max(QUIET_MS, entriesSeen / ENTRIES_PER_QUIET_MS);
-    boolean isQuiet = shop.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
+    boolean isQuiet = context.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
     boolean hasWaited =
-        !shop.room().isLarge(build) || shop.nowMs() - lastAtMs >= PAUSE_WHILE_SEEDED_MS;
+        !context.room().isLarge(build) || context.nowMs() - lastAtMs >= PAUSE_WHILE_SEEDED_MS;
     boolean isWanted = isQuiet || (bootedAtMs > lastAtMs && hasWaited);
     boolean isDue = editions.current() == null ? isQuiet : isWanted && isStale();
     if (!unloaded.isEmpty()
-        || (isDue && running == null && shop.room().hasRoomForUnasked(build, shop.nowMs()))) {
+        || (isDue && running == null && context.room().hasRoomForUnasked(build, context.nowMs()))) {
       start(build, view);
     }
   }
@@ -139,7 +139,7 @@ final class Press {
     int pause =
         hasChangedMuch(entriesSeen) ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED << doublings;
     return (gained > 0 || wasHurried || reports.version() != last.reports())
-        && shop.nowMs() - lastAtMs >= pause * lastCostMs;
+        && context.nowMs() - lastAtMs >= pause * lastCostMs;
   }
 
   /**
@@ -147,19 +147,19 @@ final class Press {
    * the permits, files or room.
    */
   void start(Holding build, View view) {
-    if (running != null || !shop.room().spool.hasFilesLeft()) {
+    if (running != null || !context.room().spool.hasFilesLeft()) {
       return;
     }
     boolean isFirst = editions.current() == null;
     if (isFirst && unloaded.isEmpty()) {
-      unloaded.addAll(shop.room().spool.packs.of(build.id(), reports.cohort));
+      unloaded.addAll(context.room().spool.packs.of(build.id(), reports.cohort));
     }
     StoredPack stored = unloaded.poll();
     boolean mayHurry = isFirst && stored == null;
-    Printing next = new Printing(shop, build, view, () -> mayHurry && mustHurry(), afterSlice);
+    PackJob next = new PackJob(context, build, view, () -> mayHurry && mustHurry(), afterSlice);
     if (stored == null
-        && shop.room().isLarge(build)
-        && !shop.room().permits.take(afterSlice, next::unwrittenBytes)) {
+        && context.room().isLarge(build)
+        && !context.room().permits.take(afterSlice, next::unwrittenBytes)) {
       return;
     }
     begun = new Basis(build.entries(), reports.version());
@@ -177,7 +177,7 @@ final class Press {
 
   /** Half of a pack's time is compression, which can be made up for once no other pack waits. */
   private boolean mustHurry() {
-    return reports.recentBoots() <= FEW_BOOTS && shop.room().permits.areShort();
+    return reports.recentBoots() <= FEW_BOOTS && context.room().permits.areShort();
   }
 
   /**
@@ -190,7 +190,7 @@ final class Press {
         && running.progress() == Progress.MORE
         && running.edition.bytes() < HARDLY_BEGUN_BYTES
         && !running.edition.isDownloaded()
-        && shop.room().permits.areAwaited()) {
+        && context.room().permits.areAwaited()) {
       close();
       editions.prune();
     }
@@ -206,6 +206,6 @@ final class Press {
   private void end() {
     running = null;
     isStuck = false;
-    shop.room().permits.giveBack(afterSlice);
+    context.room().permits.giveBack(afterSlice);
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Turns stored entries into the segments of one chain, a slice at a time. Slices end by size and
  * not by time, so nodes that hold the same entries cut the same segments.
  */
-final class Scribe {
+final class ChainWriter {
   /**
    * How much one entry may add to the tables if its claims are past the limit, as those that
    * earlier releases have saved may be. An entry within the limit is never left out.
@@ -28,14 +28,14 @@ final class Scribe {
   /** A slice ends once it has added so much, as {@link Tables} counts only between slices. */
   private static final long SLICE_TABLE_BYTES = 4 << 20;
 
-  private final Workshop shop;
+  private final ServingContext context;
   private final BuildId build;
   private long chain;
   private long sliceBytes;
   private @Nullable Entry lastWithinTheLimit;
 
-  Scribe(Workshop shop, BuildId build) {
-    this.shop = shop;
+  ChainWriter(ServingContext context, BuildId build) {
+    this.context = context;
     this.build = build;
   }
 
@@ -46,14 +46,14 @@ final class Scribe {
 
   /** Takes the next slice of the names. */
   List<Segment> write(Iterator<Hash> names, boolean isHurried) {
-    Budgets budgets = shop.room().budgets;
-    SegmentWriter kept = shop.room().tables.lend(this);
+    Budgets budgets = context.room().budgets;
+    SegmentWriter kept = context.room().tables.lend(this);
     SegmentWriter writer = kept != null ? kept : SegmentWriter.after(build.fingerprint(), chain);
     writer.hurry(isHurried);
     sliceBytes = 0;
     long mostHeld = Math.min(budgets.tableBytes(), writer.heapBytes() + SLICE_TABLE_BYTES);
     do {
-      Entry entry = shop.shelf().entry(build, names.next());
+      Entry entry = context.shelf().entry(build, names.next());
       sliceBytes += entry == null ? Hash.BYTES : entry.encoded().length;
       if (entry != null && !Note.holdsProfiles(entry)) {
         add(entry, writer);
@@ -61,7 +61,7 @@ final class Scribe {
     } while (names.hasNext() && sliceBytes < budgets.sliceBytes() && writer.heapBytes() < mostHeld);
     List<Segment> segments = writer.flush();
     segments.forEach(segment -> chain = segment.chain());
-    shop.room().tables.keep(this, writer);
+    context.room().tables.keep(this, writer);
     return segments;
   }
 
@@ -79,8 +79,8 @@ final class Scribe {
           });
     } catch (MalformedException unusable) {
       // The disk drops a retired build before the shelf hears of it.
-      if (shop.shelf().entryBytes(build, entry.name()) != null) {
-        shop.log().warn("left {} out of a pack: {}", entry.name(), unusable.getMessage());
+      if (context.shelf().entryBytes(build, entry.name()) != null) {
+        context.log().warn("left {} out of a pack: {}", entry.name(), unusable.getMessage());
       }
     }
   }
@@ -89,7 +89,7 @@ final class Scribe {
     if (!entry.equals(lastWithinTheLimit)) {
       long size = 0;
       for (Hash part : new HashSet<>(entry.parts())) {
-        byte[] chunk = shop.shelf().chunk(build, part);
+        byte[] chunk = context.shelf().chunk(build, part);
         size += chunk == null ? 0 : PartChunk.size(PartChunk.decode(chunk));
         if (size > Limits.ENTRY_CLAIM_BYTES) {
           return true;
@@ -101,7 +101,7 @@ final class Scribe {
   }
 
   private byte[] chunk(Hash hash) {
-    byte[] chunk = shop.shelf().chunk(build, hash);
+    byte[] chunk = context.shelf().chunk(build, hash);
     if (chunk == null) {
       throw new MalformedException("the chunk " + hash + " is gone");
     }
@@ -110,6 +110,6 @@ final class Scribe {
   }
 
   void close() {
-    shop.room().tables.forget(this);
+    context.room().tables.forget(this);
   }
 }

@@ -27,7 +27,7 @@ import org.slf4j.event.EventRecordingLogger;
 import org.slf4j.event.SubstituteLoggingEvent;
 import org.slf4j.helpers.SubstituteLogger;
 
-class ScribeTest {
+class ChainWriterTest {
   private static final BuildId BUILD = new BuildId(Hash.of(new byte[] {1}), 0);
 
   @TempDir Path folder;
@@ -53,13 +53,14 @@ class ScribeTest {
       store.putEntries(BUILD, List.of(entry));
       store.flush();
       replicaThread.take().run();
-      Storeroom room = new Storeroom(Quotas.STANDARD, Budgets.STANDARD, spool);
+      Resources room = new Resources(Quotas.STANDARD, Budgets.STANDARD, spool);
       Logger log = new EventRecordingLogger(new SubstituteLogger("", warnings, false), warnings);
-      Workshop shop = new Workshop(store.shelf(), null, null, null, null, null, room, () -> 0, log);
+      ServingContext context =
+          new ServingContext(store.shelf(), null, null, null, null, null, room, () -> 0, log);
 
       retiresAfterARead = retired;
       assertThat(
-              new Scribe(shop, BUILD)
+              new ChainWriter(context, BUILD)
                   .write(List.of(entry.name()).iterator(), /* isHurried= */ false))
           .isEmpty();
       assertThat(warnings).hasSize(retired ? 0 : 1);

@@ -8,21 +8,21 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 
 /**
- * What serving is done with.
+ * The store, keys, threads, resources and clock that all parts of serving share.
  *
  * @param workers for short work that a client waits for
  * @param bulk for the feeds of builds that gain much, and other work that may wait behind them
  * @param presses for building packs, which takes seconds
  * @param clockMs never goes back
  */
-public record Workshop(
+public record ServingContext(
     Shelf shelf,
     Sealer sealer,
     ReplicaThread replica,
     Executor workers,
     Executor bulk,
     Executor presses,
-    Storeroom room,
+    Resources room,
     LongSupplier clockMs,
     Logger log) {
   boolean hasRoom(BuildId build, boolean forPack) {
