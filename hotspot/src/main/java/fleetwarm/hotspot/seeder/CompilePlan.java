@@ -104,6 +104,8 @@ final class CompilePlan {
   private final Pace pace;
   private final List<Replacement> replacements = new ArrayList<>();
 
+  private final List<Replacement> putOff = new ArrayList<>();
+
   /** The warmest comes last. */
   private final List<Long> lukewarm = new ArrayList<>();
 
@@ -198,6 +200,20 @@ final class CompilePlan {
     return true;
   }
 
+  /**
+   * Hears of code that is small enough to be inlined, and tells whether its entry must wait for its
+   * callers'. An instance inlines no method that has shared code, so callers that it compiled
+   * itself would stay slow. The code is made again later, as the heap has no room for such entries.
+   * See journal/a-stopped-seeder.md.
+   */
+  boolean putsOff(long id, int compileId) {
+    boolean mustWait = stage == Stage.CATCHING_UP && !hasInherited && !hottest.isEmpty();
+    if (mustWait) {
+      putOff.add(new Replacement(id, compileId, Jit.OPTIMIZED));
+    }
+    return mustWait;
+  }
+
   /** Has C2 replace that code, unless the method has had all its tries. Tells whether it will. */
   boolean tryAgain(long id, int compileId) {
     boolean mayTry = mayTry(id, MOST_TRIES);
@@ -253,6 +269,10 @@ final class CompilePlan {
     }
     askForReplacements(jit);
     hottest.feed(jit);
+    if (hottest.isEmpty()) {
+      replacements.addAll(putOff);
+      putOff.clear();
+    }
     if (stage == Stage.DONE && nowNs - nextSweepNs >= 0) {
       stage = Stage.HOT;
     } else if (stage != Stage.OPENING
@@ -271,6 +291,7 @@ final class CompilePlan {
     }
     forgetRequests();
     hottest = new HottestFirst();
+    putOff.clear();
     hasInherited = false;
     stage = Stage.PROFILING;
   }

@@ -357,6 +357,9 @@ final class CompileReader implements Runnable {
     }
     try {
       Entry entry = session.capturer.capture(compilation);
+      if (barsInlining(compilation) && plan.putsOff(id, compilation.id())) {
+        return;
+      }
       boolean isLukewarm = plan.stage() == Stage.LUKEWARM;
       boolean anyCodeWillDo = isLukewarm && !heir.sparesNothingOn(method);
       int place = plan.placeOf(id, compilation.id());
@@ -372,6 +375,15 @@ final class CompileReader implements Runnable {
       }
       refusals.add(method.toString(), refusal, triesAgain);
     }
+  }
+
+  /** Whether an entry would keep an instance's C2 from inlining the method. */
+  private static boolean barsInlining(Compilation compilation) {
+    VmMethod method = compilation.method();
+    return method.codeSize() > VmFlags.get("MaxInlineSize")
+        && !method.hasFlags(VmMethod.FORCE_INLINE)
+        && method.codeSize() <= VmFlags.get("FreqInlineSize")
+        && ProfileWriter.bytesOf(compilation) <= VmFlags.get("InlineSmallCode");
   }
 
   /** For good, as C2's frame is too large. The VM then takes the profiling out of C1's code. */

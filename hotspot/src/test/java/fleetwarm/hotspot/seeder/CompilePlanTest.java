@@ -51,6 +51,16 @@ class CompilePlanTest {
   }
 
   @Test
+  void inlinableCallee_getsItsEntryOnlyAfterItsCallers() {
+    RecordedJit jit = afterAWait("9000 0 5\n8000 0 5 1\n7000 0 5 2");
+    jit.inlinable.add(1L);
+
+    finish(jit);
+
+    assertThat(jit.entries).containsExactlyInAnyOrder(1L, 2L, 3L).startsWith(2L);
+  }
+
+  @Test
   void hotMethods_thatCallEachOther_areAllCompiled() {
     RecordedJit jit = afterAWait("9000 0 5 1 2\n8000 0 5 3 1\n7000 0 5 1 2");
 
