@@ -26,7 +26,7 @@ final class Frames {
    * The calls are given by where they return to. The blob's header must still be C2's. Tells
    * whether the frame is large.
    */
-  static boolean claimRoom(Compilation compilation, Blob blob, BitSet returns, Naming naming)
+  static boolean claimRoom(Compilation compilation, Blob blob, BitSet returns, Naming naming, Cuts cuts)
       throws Refusal {
     Scopes scopes = new Scopes(compilation);
     int least = Integer.MAX_VALUE;
@@ -38,10 +38,14 @@ final class Frames {
     }
     int words = blob.i4(Header.FRAME_WORDS);
     if (words > 2L * least) {
+      VmMethod cut = largestAtDeepestCall(scopes);
+      if (cut != null) {
+        cuts.add(compilation.method(), cut);
+      }
       throw new Refusal(
           Reason.RECURSION,
           "its frame has " + words + " words at a call where the interpreter needs " + least,
-          cutDeepest(scopes));
+          cut != null);
     }
     if (words > least) {
       naming.claim(new DoubledStacks());
@@ -51,9 +55,9 @@ final class Frames {
 
   /**
    * A frame holds what is alive at its deepest call. So one of the methods that are inlined there
-   * is called from now on: the largest, as a call costs that one least. Tells whether there is one.
+   * is called in the next try: the largest, as a call costs that one least.
    */
-  private static boolean cutDeepest(Scopes scopes) {
+  private static @Nullable VmMethod largestAtDeepestCall(Scopes scopes) {
     VmMethod cut = null;
     int deepest = 0;
     for (int row = 0; row < scopes.rows(); row++) {
@@ -64,10 +68,7 @@ final class Frames {
         cut = largest;
       }
     }
-    if (cut != null) {
-      cut.addFlags(VmMethod.DONT_INLINE);
-    }
-    return cut != null;
+    return cut;
   }
 
   private static @Nullable VmMethod largestInlined(List<VmMethod> underWay) {

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.capture.Cuts;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
@@ -173,7 +174,7 @@ final class CompileReader implements Runnable {
   }
 
   private void read(Tap tap, Profiling profiling) {
-    Session session = new Session(setup, loaders, new Places());
+    Session session = new Session(setup, loaders, new Places(), new Cuts());
     try {
       Probe.run(tap, session, setup.log());
       File changed = setup.build().changedFile();
@@ -374,7 +375,11 @@ final class CompileReader implements Runnable {
         leaveToC1(method);
       }
       refusals.add(method.toString(), refusal, triesAgain);
+      if (triesAgain) {
+        return;
+      }
     }
+    session.cuts.endFor(id, session.vm);
   }
 
   /** Whether an entry would keep an instance's C2 from inlining the method. */

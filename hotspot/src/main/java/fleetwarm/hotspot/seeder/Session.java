@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.capture.Capturer;
+import fleetwarm.hotspot.capture.Cuts;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.secrets.Publicity;
@@ -18,27 +19,30 @@ import java.util.List;
 final class Session {
   final Vm vm;
   final Capturer capturer;
+  final Cuts cuts;
   private final Seeder.Setup setup;
   private final Places places;
   private final Publicity publicity;
 
-  Session(Seeder.Setup setup, Loaders loaders, Places places) {
+  Session(Seeder.Setup setup, Loaders loaders, Places places, Cuts cuts) {
+    this.cuts = cuts;
     this.setup = setup;
     this.places = places;
     vm = new Vm(loaders);
     List<String> patterns = new ArrayList<>(setup.publicPatterns());
     patterns.addAll(Probe.publicClasses());
     publicity = new Publicity(new LoadedFiles(setup, loaders), patterns);
-    capturer = new Capturer(vm, publicity, places);
+    capturer = new Capturer(vm, publicity, places, cuts);
   }
 
   private Session(Session before) {
     before.vm.release();
     setup = before.setup;
     places = before.places;
+    cuts = before.cuts;
     publicity = before.publicity;
     vm = new Vm(before.vm.loaders);
-    capturer = new Capturer(vm, publicity, places);
+    capturer = new Capturer(vm, publicity, places, cuts);
   }
 
   Session renewedIfStale() {
@@ -48,7 +52,7 @@ final class Session {
     if (Marking.isUnderWay()) {
       // The list of all classes would keep each of them loaded, so all verdicts are dropped.
       vm.release();
-      return new Session(setup, vm.loaders, places);
+      return new Session(setup, vm.loaders, places, cuts);
     }
     Session next = new Session(this);
     try {
