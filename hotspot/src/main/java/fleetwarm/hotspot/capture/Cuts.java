@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The methods that C2 must not inline until some caller's frame is small enough. The VM has only one
- * such flag for all callers, and the method may be one that the hottest code needs inlined. So each
- * ban ends with its caller's last try. Methods go by their ids.
+ * The methods that C2 must not inline until some caller's frame is small enough. The VM has only
+ * one such flag for all callers, and the method may be one that the hottest code needs inlined. So
+ * each ban ends with its caller's last try. Methods go by their ids.
  */
 public final class Cuts {
   private record Cut(long caller, long callee) {}

@@ -26,8 +26,8 @@ final class Frames {
    * The calls are given by where they return to. The blob's header must still be C2's. Tells
    * whether the frame is large.
    */
-  static boolean claimRoom(Compilation compilation, Blob blob, BitSet returns, Naming naming, Cuts cuts)
-      throws Refusal {
+  static boolean claimRoom(
+      Compilation compilation, Blob blob, BitSet returns, Naming naming, Cuts cuts) throws Refusal {
     Scopes scopes = new Scopes(compilation);
     int least = Integer.MAX_VALUE;
     for (int row = 0; row < scopes.rows(); row++) {

@@ -81,13 +81,17 @@ class WovenMethodTest {
   static class CheckingAdvice {
     @Advice.OnMethodEnter
     static void enter(@Setting boolean isOn) {
-      Boolean.hashCode(isOn);
+      note(isOn);
     }
 
     @Advice.OnMethodExit
     static boolean exit() {
       return true;
     }
+  }
+
+  static void note(boolean isOn) {
+    System.out.println(isOn);
   }
 
   @TempDir Path folder;
