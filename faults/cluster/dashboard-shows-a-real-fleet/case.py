@@ -130,7 +130,7 @@ check(
     ),
     gives(
         panels.pop("Instances that are measured"),
-        {f'{{service="mart",group="{k}"}}': v for k, v in dict(warm=8, control=8, seeder=0).items()},
+        {f'{{service="mart",group="{k}"}}': v for k, v in dict(warm=8, handing_over=0, control=8, seeder=0).items()},
     ),
 )
 f.expect("those were all panels and alerts", not panels and rules.count("alert:") == 10, list(panels))

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.handover;
 
 import fleetwarm.hotspot.install.Descents;
+import fleetwarm.hotspot.install.RawAccessors;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.LongMap;
@@ -206,6 +207,9 @@ final class Transfer {
 
   /** The VM would not have a method profiled again whose calls from the boot are enough. */
   private static void profile(VmMethod method) {
+    if (RawAccessors.isLeftToTheService(method)) {
+      return;
+    }
     VmProfile earlier = VmProfile.of(method);
     if (earlier != null) {
       earlier.countAnew();
