@@ -67,11 +67,12 @@ public class Callers {
 
   public static void main(String[] arguments) throws Exception {
     boolean seeds = arguments.length > 0;
-    if (seeds) await(arguments[0], "Probe$Subject");
+    while (seeds && lacks(arguments[0], "Probe$Subject")) Thread.sleep(50);
     nameless = hidden();
     passing = hidden();
     run(seeds ? 300 : 3);
-    if (seeds) await(arguments[0], "(3) Callers.round(");
+    // A busy C1 takes no request yet, or drops one whose method is not called again.
+    for (; seeds && lacks(arguments[0], "(3) Callers.round("); Thread.sleep(20)) round();
     run(seeds ? 700 : 3);
 
     WeakReference<Class<?>> type = new WeakReference<>(passing.getClass());
@@ -111,8 +112,8 @@ public class Callers {
     }
   }
 
-  static void await(String log, String text) throws Exception {
-    while (!Files.readString(Path.of(log)).contains(text)) Thread.sleep(50);
+  static boolean lacks(String log, String text) throws Exception {
+    return !Files.readString(Path.of(log)).contains(text);
   }
 }
 

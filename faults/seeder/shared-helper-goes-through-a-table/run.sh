@@ -3,7 +3,8 @@
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 compile classes "$here/Callers.java"
-seed -Xlog:nmethod+install:file=compiles.log:none:filecount=0 -cp classes Callers compiles.log
+seed -XX:Tier3LoadFeedback=100000 -XX:TieredCompileTaskTimeout=1000000 \
+  -Xlog:nmethod+install:file=compiles.log:none:filecount=0 -cp classes Callers compiles.log
 
 # inlined CALLER: the classes whose method is in the caller's entry.
 inlined() {
