@@ -14,7 +14,7 @@ Nodes saved whatever their disks took, which is several times what a thread writ
 | A window of bytes for each build | Not built. Peers would have to tell each other of every followed build, and 50 windows add up. |
 | One rate for a node, which falls while any node's feeds are late (chosen) | It needs one empty message, and no estimate of any machine's speed. |
 
-A poll that has waited 0.3 s for a majority, a pull or its feed makes its node *late*. The rate then falls by 15% in each 0.1 s, down to 2 MiB/s. Otherwise it grows by 3% while publishes wait. A lone publisher waits only after lateness, since an exit gives a slow cache just 160 ms.
+A poll that has waited 0.3 s for a majority, a pull or its feed makes its node *late*. The rate then falls by 15% in each 0.1 s, down to 2 MiB/s. Otherwise it grows by 3% while publishes wait. A lone publisher waits only while a node is late, since an exit gives a slow cache just 160 ms.
 
 ## Measurements
 

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  *
  * <p>It is a bucket of bytes, which all growth of the store drains. Pulls count too, or the rates
  * of all nodes would add up. The rate falls quickly while any node's feeds are late, and grows
- * slowly while they are not and the bucket runs low. It never falls below a floor, so a sick node
+ * slowly while they are not and publishes wait. It never falls below a floor, so a sick node
  * cannot stop saves. Any thread may call it.
  */
 final class PublishPacer {
@@ -170,8 +170,8 @@ final class PublishPacer {
     return waiting.remove();
   }
 
-  /** A lone publisher, such as one that exits, waits only after feeds have been late. */
+  /** A lone publisher, such as one that exits, waits only while feeds are late. */
   private boolean isAlone() {
-    return unanswered == 0 && waiting.size() == 1 && bytesPerS >= USUAL_BYTES_PER_S;
+    return unanswered == 0 && waiting.size() == 1 && !lag.isLateAnywhere();
   }
 }

@@ -47,6 +47,20 @@ class PublishPacerTest {
   }
 
   @Test
+  void submit_lonePublisher_waitsOnlyUntilFeedsArePromptAgain() {
+    submit("first", 8 * PARCEL_BYTES);
+    pacer.answered();
+    lag.noteWait(nowMs - 1_000);
+    submit("second", PARCEL_BYTES);
+    beat();
+    assertThat(admitted).containsExactly("first");
+
+    beat();
+    beat();
+    assertThat(admitted).containsExactly("first", "second");
+  }
+
+  @Test
   void submit_smallPublishBehindLargeOnes_passesThem() {
     submitParcels(20);
     admitted.clear();
