@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  *
  * <p>It is a bucket of bytes, which all growth of the store drains. Pulls count too, or the rates
  * of all nodes would add up. The rate falls quickly while any node's feeds are late, and grows
- * slowly while they are not and publishes wait. It never falls below a floor, so a sick node
- * cannot stop saves. Any thread may call it.
+ * slowly while they are not and publishes wait. It never falls below a floor, so a sick node cannot
+ * stop saves. Any thread may call it.
  */
 final class PublishPacer {
   /** About half of what one thread writes of a feed of machine code. */
