@@ -120,3 +120,25 @@ In the first round of 5a990681, the lab logged an exit status of 137 for a start
 In the third round of bd6ffca1, the starts of documents lost 2.9, 7.4 and 8.9 s, with the same entries that lost 4.4 to 5.8 s in the other two. We do not know why.
 
 No single fix was timed. Nor were plain starts, latencies, AOT caches that a seeder trains, OpenTelemetry's agent, ZGC, the nodes, or G1 for any service but payments.
+
+## The fixes after cd585b2e
+
+Each fix's own file says what it costs by design. This is their cost together. The two commits took turns on an idle AMD EPYC of 32 cores, with two new seeders for each row and round, and three starts from each seeder. Every answer was checked.
+
+```sh
+fleetwarm lab compare --cores 2-31 --services payments,routes --shapes small,usual --skip 'routes usual' \
+  --variant warm --seeders 2 --starts 3 --twins 3 --pair-seconds 8 --within 235
+```
+
+| Service | Commit | Steady speed, by round (%) | Lost, by its own speed (s) | Seeding (s) |
+| --- | --- | --- | --- | --- |
+| Payments, small | cd585b2e | 97.8, -, 93.6* | 4.25, -, 3.39* | 72, -, 83* |
+| | 9ac57d25 | 99.7, 98.1, 98.6* | 3.71, 3.68, 3.47* | 78, 79, 85* |
+| Payments, usual | cd585b2e | 103.2, 98.8, 100.0 | 2.07, 1.57, 1.92 | 124, 99, 152 |
+| | 9ac57d25 | 103.9*, 102.4*, 101.1 | 1.73*, 1.75*, 1.74 | 76*, 82*, 86 |
+| Routes, small | cd585b2e | 105.0, 107.0, 99.8 | 2.40, 1.55, 1.40 | 34, 46, 37 |
+| | 9ac57d25 | 102.2, 103.0, 108.6 | 1.59, 1.89, 1.61 | 32, 33, 36 |
+
+No cost shows beyond the spread between rounds. The other samples, and the nodes, were not timed.
+
+The time ran out in five of the six rounds, for a seeder that took over 200 s, on both commits. A star marks a row with only one seeder, and a dash one with none. So the seeding times leave out the worst. [The seeder's plan](one-plan.md) has the likely cause.

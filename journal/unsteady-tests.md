@@ -32,6 +32,15 @@ A newer table would fit only the machine that measured it. So the scheduler also
 
 The cases of `faults/deadlines` need the machine to themselves. If the host takes over 5% of it, their failure is reported and fails nothing. That figure is a guess. It can hide a real miss on such a host, and each job's line says how much was taken.
 
+## A failure with no name
+
+One run failed one of the nodes' 452 tests, and its summary had only the end of Maven's output, which names none. The summary now lists Maven's failed tests. To find it, we ran the nodes' tests that use sockets or a clock over and over on two crowded cores, half of them 30 times and the others 19 times. Two failed. We cannot tell whether that run met either.
+
+| Test | Failed | Cause | Cure |
+| --- | --- | --- | --- |
+| `RetentionTest`, no pack for a refused publish | 1 of 30 | A node builds the packs of what it has pulled before it says that it is ready, and the test published before that. | It waits for `/ready`. |
+| `BadRequestTest`, fetches that are never read | 29 of 30 | Between its fetches it read a whole one. That took so long that the node rightly hung up on the first. | The same twelve ask at once. |
+
 ## What it cannot tell
 
 The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.

@@ -220,16 +220,28 @@ class BadRequestTest {
       }
     }
     Request fetch = new Request.FetchRoutine(BUILD, "large", "", 7);
-    byte[] frame = new Outgoing(new Sealer(cluster.key), 0, fetch).body();
+    Outgoing outgoing = new Outgoing(new Sealer(cluster.key), 0, fetch);
+    byte[] frame = outgoing.body();
     List<Socket> hogs = new ArrayList<>();
     try {
-      while (Wire.ask(node, cluster.key, fetch) instanceof Answer.Found) {
-        assertThat(hogs).hasSizeLessThan(12);
+      // All ask at once, since the node hangs up on one that has held its room for 10 s.
+      while (hogs.size() < 12) {
         Socket hog = Wire.connect(node);
         hogs.add(hog);
         hog.getOutputStream().write(Wire.head(Request.PATH, frame.length).getBytes(ISO_8859_1));
         hog.getOutputStream().write(frame);
       }
+      List<Answer> shortAnswers = new ArrayList<>();
+      for (Socket hog : hogs) {
+        String start = new String(hog.getInputStream().readNBytes(4_096), ISO_8859_1);
+        if (start.length() < 4_096) {
+          shortAnswers.add(Wire.open(outgoing, start, segment -> {}));
+        }
+      }
+      assertThat(shortAnswers)
+          .hasSizeBetween(1, 11)
+          .map(answer -> ((Answer.Refused) answer).reason())
+          .containsOnly(Answer.Reason.BUSY);
     } finally {
       for (Socket hog : hogs) {
         hog.close();

@@ -164,6 +164,8 @@ class RetentionTest {
     cluster.quotas = new Quotas(1_000, Long.MAX_VALUE);
     cluster.startAll();
     Address node = cluster.address(0);
+    // Until then it would build the pack of whatever it has pulled.
+    LocalCluster.await("its start", () -> Wire.get(node, "/ready").startsWith("HTTP/1.1 200"));
     assertThat(Wire.ask(cluster.address(1), cluster.key, publishOf(new byte[2_000])))
         .isInstanceOf(Answer.Published.class);
     LocalCluster.await(

@@ -56,7 +56,12 @@ public final class Wire {
   public static Answer ask(Address node, FleetKey key, Request request, Consumer<Segment> segments)
       throws IOException {
     Outgoing outgoing = new Outgoing(new Sealer(key), 0, request);
-    String response = post(node, Request.PATH, outgoing.body());
+    return open(outgoing, post(node, Request.PATH, outgoing.body()), segments);
+  }
+
+  /** The answer in the whole response to that request. */
+  public static Answer open(Outgoing outgoing, String response, Consumer<Segment> segments)
+      throws IOException {
     if (!response.startsWith("HTTP/1.1 200")) {
       throw new IOException("the node said '" + response + "'");
     }
