@@ -36,6 +36,7 @@ public class Callers {
   };
   static Shape triangle = new Triangle();
   static Shape square = new Square();
+  static Shape lost = new Lost();
   static Shape nameless;
   static Shape passing;
   static long sum;
@@ -60,7 +61,16 @@ public class Callers {
     return 4 + sides(shape);
   }
 
+  static int ofLost(Shape shape) {
+    try {
+      return sides(shape);
+    } catch (IncompatibleClassChangeError e) {
+      return -1;
+    }
+  }
+
   static void round() {
+    sum += ofLost(lost);
     for (Shape other : others) sum += sides(other);
     sum += ofTriangle(triangle) + ofSquare(square) + ofNameless(nameless) + ofPassing(passing);
   }
@@ -90,6 +100,7 @@ public class Callers {
       }
     }
     System.in.read();
+    System.out.println(ofLost(lost));
     System.out.println(
         sum
             + " "
@@ -120,5 +131,11 @@ public class Callers {
 class Passing implements Callers.Shape {
   public int sides() {
     return 20;
+  }
+}
+
+class Lost implements Callers.Shape {
+  public int sides() {
+    return 30;
   }
 }

@@ -1,0 +1,6 @@
+/** It no longer has the interface. */
+class Lost {
+  public int sides() {
+    return 30;
+  }
+}
