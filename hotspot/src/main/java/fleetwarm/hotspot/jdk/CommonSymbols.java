@@ -102,6 +102,8 @@ public class CommonSymbols {
       "_ZN12CompileQueue21remove_and_mark_staleEP11CompileTask";
   public static final String COMPILE_TOO_MANY_TRAPS =
       "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE";
+  public static final String COMPILE_TOO_MANY_TRAPS_IN_ALL =
+      "_ZN7Compile14too_many_trapsEN14Deoptimization11DeoptReasonEP12ciMethodData";
   public static final String CONSTANT_POOL_HANDLE_END = "_ZN18constantPoolHandleD1Ev";
   public static final String CONSTANT_POOL_HANDLE_NEW = "_ZN18constantPoolHandleC1ERKS_";
   public static final String CONSTANT_POOL_KLASS_NAME_AT = "_ZNK12ConstantPool13klass_name_atEi";

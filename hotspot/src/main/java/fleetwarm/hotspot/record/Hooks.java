@@ -119,7 +119,9 @@ final class Hooks {
     p.set(trace, traces.take(p, go));
     p.mark(has);
 
-    Word environment = p.load(p.load(parser, Unpublished.PARSE_COMPILE), Unpublished.COMPILE_ENV);
+    Word compile = p.load(parser, Unpublished.PARSE_COMPILE);
+    Word environment = p.load(compile, Unpublished.COMPILE_ENV);
+    Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
     Word id = compileIdOf(p, p.load(environment, Unpublished.ENV_TASK));
     p.jumpIf(id, Test.EQUAL, p.load(trace, Trace.COMPILE_ID), same);
     // The thread has its maker's mode, which a native library may have set to flush tiny numbers.
@@ -135,9 +137,9 @@ final class Hooks {
     if (Make.LISTS_INLINED_ON_REQUEST) {
       p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
     }
+    BlindBets.avoid(p, compile, method);
     p.mark(same);
 
-    Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
     append(p, trace, Trace.STEP_COUNT, method, p.load(parser, Unpublished.PARSE_BCI, 4));
     p.mark(go);
     p.give(p.call(original, parser));

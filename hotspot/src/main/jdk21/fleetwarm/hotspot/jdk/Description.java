@@ -209,6 +209,7 @@ public final class Description {
 
     public static final int CHAIN_MODES = 0x28;
     public static final int COMPILE_ENV = 0x168;
+    public static final int COMPILE_TRAPS = 0x8C;
     public static final int ENV_FACTORY = 0x38;
     public static final int ENV_TASK = 0x70;
     public static final int ENV_LISTS_INLINED = 0xA0;
