@@ -27,7 +27,9 @@ The first pass goes in the order of the pack, which is the seeder's hottest firs
 A move waits until C2's queue is empty, and until the compilers' time is within a quarter of the process's CPU time. So a whole fleet that hears at once needs at most a third more, and an idle instance keeps its code for the traffic to come.
 HotSpot counts the compilers' time by the wall clock, so on one busy core they got 11 to 12%.
 
-**On one core it misses the aim of twice the steady p99.** At 5,000 requests a second, which took 0.6 of the core, the p99 of 10 s was 10 to 46 ms before. During the hand-over its median was about 40 ms, but it was 149 ms at the beginning, and 549 and 576 ms in two of 22 such spans.
+With 5,000 requests a second on two cores, the p99 of 10 s was 8 to 13 ms before, with a median of 10. In the 23 such spans of the hand-over its median was 13 ms, and the worst was 22. The collector was the serial one.
+
+**On one core it misses the aim of twice the steady p99.** With the same load, which took 0.6 of the core, the p99 was 10 to 46 ms before. During the hand-over its median was about 40 ms, but it was 149 ms at the beginning, and 549 and 576 ms in two of 23 spans.
 Our guess is a long compile that takes half of the core. A lower priority for C2's thread cannot be taken back, and does nothing under a quota.
 
 **A light instance takes long.** Payments needs 130 to 240 CPU seconds, which is over 20 minutes below a fifth of a core.
@@ -63,5 +65,5 @@ With less than half of that load there was no verdict after 300 s. A control the
 
 ## Builds that are too small to measure
 
-They keep their code. With a seeder that had seen the right traffic, or any broad mix, handing over changed the speed by -2 to +3 points, which is within the noise of these runs. It cost 27 CPU seconds of compiling, where plain `java` had needed 17 to 22, and so more than the start had saved.
+They keep their code. With a seeder that had seen the right traffic, or any broad mix, handing over changed the speed by -2 to +3 points, which is within the noise of these runs. It cost 27 CPU seconds of compiling, where plain `java` had needed 17 to 22, and so about all that [a start saves](measuring-a-fleet.md#against-a-load-driver).
 It paid only after the seeder of one endpoint, with ten points, which repay their cost in three CPU minutes. A small build that may have such a seeder can be measured with `--controls`. Only payments was tried.
