@@ -23,7 +23,7 @@ printf '%s\n' 'the passing class is unloaded' 'ofTriangle: Triangle.sides' 'ofSq
 compare "what the seeder has inlined"
 
 plain -cp classes Callers
-warm Callers.ofTriangle -cp classes Callers
-grep -q '"lost": 0' instance.json || echo "a wrong guess has dropped code" >>got
+warm Callers.ofTriangle -Xlog:deoptimization=debug:file=traps.log:none:filecount=0 -cp classes Callers
+grep -E 'Callers\.(sides|ofTriangle)\(' traps.log >>got
 compare "receivers that the seeder never saw there"
 finish
