@@ -69,6 +69,15 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Kinds of processor](kinds-of-processor.md)
 - [A seeder's memory](a-seeders-memory.md)
 - [JDK 21 by default](jdk-21-by-default.md)
+- [One plan for the seeder, and an heir's time](one-plan.md)
+- [Why a seeder that was stopped early gave a bad start](a-stopped-seeder.md)
+- [Receivers by calling context](receivers-by-context.md)
+- [Woven methods](woven-methods.md)
+- [Repairing a slow build](repairing-a-slow-build.md)
+- [Huge pages by default](huge-pages.md)
+- [Shared code beside archives of classes](across-archives.md)
+- [What is left of the agent's time in a start](what-is-left-of-the-agent.md)
+- [Why code runs without its entry](why-code-runs-without-its-entry.md)
 
 ## Claims and sharing
 
@@ -105,6 +114,8 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [When every store is damaged](damaged-everywhere.md)
 - [Serving packs and the feed](packs-and-feed.md)
 - [Packs on disk](packs-on-disk.md)
+- [Stored packs](stored-packs.md)
+- [Pacing publishes](pacing-publishes.md)
 - [Idle followers](idle-followers.md)
 - [Herds on one machine](herds.md)
 - [Checking the store before each acknowledgement](checking-the-store.md)
