@@ -16,6 +16,15 @@ Three plain JVMs ran payments on one core, with the serial collector and `-Xmx51
 
 Collapsing looked the safest, as it takes no memory and changes no size. But it needs Linux 6.1, holds the process's lock on its mappings during each copy, and would have added a quarter to what payments' start loses. The metaspace gained nothing here beside the flag, and 1 to 4 points in a prototype. So the launcher adds the flag, and nothing is collapsed.
 
+## Warm starts, against default flags
+
+`lab compare --default-pages` on payments, small, with one seeder and three starts for each row. Answers were checked. The p99 is of one start's first 20 s at 30% of full speed, where plain `java` had 17 and 22 s.
+
+| | Steady speed, % | Lost s, by its own speed | First answer, s | Memory, % | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| The launcher's huge pages | 119, 122, 129 | 2.9 to 3.5 | 2.33 | 96 | 329 |
+| `-XX:-UseTransparentHugePages` | 100 to 101 | 3.1 to 3.6 | 2.30 | 94 | 244 |
+
 ## What the flag can harm
 
 A test program allocated 200 MB a second at a fixed rate for its first 8 s, with `-Xmx512m`, in a real control group of 1 GiB. Each cell has two runs, with small pages and then with huge ones. A third round shared its cores with other work, so its p99 ran from 6 ms to 11 s, and was higher with huge pages in six of its eight pairs. No JVM was killed.
