@@ -38,6 +38,13 @@ CPU seconds of C1 and C2 on one core, until 12,000 answers:
 
 That flag would slow a start that gets no code, and controls. Clearing it at run time looked simplest, but C2 asks it before it trusts a class in one of the run's profiles. So a hook has the JVM's policy find no training for any method, while the brake is on, and in a seeder. That closes half of the gap of 0.85 s. What it gains in a seeder was not measured apart.
 
+`lab compare` ran payments, small, with the AOT cache, one seeder and three starts a row, and checked the answers. The second row also has the other changes of this release so far, receivers by context included. A seeder that ignores the run must profile for itself, and takes longer.
+
+| | Steady speed, % | Lost s, by its own speed | First answer, s | Seeding on one core, s |
+| --- | --- | --- | --- | --- |
+| Before | 96 to 100 | 3.2 to 3.9 | 2.66 | 114 |
+| Now | 98 to 106 | 2.9 to 3.0 | 2.21 | 198, against 137 without the cache |
+
 ## Two flags for a boot
 
 | Flag | Gain without an archive, five runs each | |

@@ -41,6 +41,6 @@ A test program allocated 200 MB a second at a fixed rate for its first 8 s, with
 - **A fragmented host** was not tried, as it would have disturbed the machine's other work. With the kernel's default `defrag`, a thread there waits while the kernel compacts. So the launcher asks `/proc/buddyinfo` whether the heap's worth is free in whole huge pages. That keeps the gain from many hosts that are full of cached files, and `doctor` says so. JVMs that start together count the same pages.
 - **What a service can tell.** On JDK 25 and 21, `maxMemory()` stayed the same with G1 and the serial collector. With the parallel one, `-Xmx20m` gave 18.9 MB in place of 20.4, and Shenandoah's changed too. With ZGC, JDK 25 wrote a warning on standard output. Those three get no flag.
 
-A seeder's guard reads its group's usage, so it sees huge pages like any memory. The flag was already no part of the fingerprint.
+A seeder's guard reads its group's usage, so it sees huge pages like any memory. A seeder of shop with `-Xmx256m` in a real group of 660 MiB, which just gets the flag, stopped seeding and served on at 592 MiB. The flag was already no part of the fingerprint.
 
 **Test.** `faults/launcher/huge-pages-suit-the-host-and-the-limit`.
