@@ -64,10 +64,10 @@ final class JvmSymbols {
     CREATE_Z(Unexported.Z_ARGUMENTS_CREATE_HEAP),
     Z_USAGE(Unexported.Z_COLLECTED_HEAP_MEMORY_USAGE),
     Z_POOL(Unexported.Z_POOL_GET_MEMORY_USAGE),
-    START_METASPACE("_ZN9Metaspace17global_initializeEv"),
-    CHOOSE_CLASS_BASE("_ZN23CompressedKlassPointers10initializeEPhm"),
-    SET_CLASS_BASE("_ZN23CompressedKlassPointers29initialize_for_given_encodingEPhmS0_i"),
-    CLASS_BASE("_ZN23CompressedKlassPointers5_baseE");
+    START_METASPACE(Unexported.METASPACE_GLOBAL_INITIALIZE),
+    CHOOSE_CLASS_BASE(Unexported.CLASS_POINTERS_INITIALIZE),
+    SET_CLASS_BASE(Unexported.CLASS_POINTERS_INITIALIZE_AS_GIVEN),
+    CLASS_BASE(Unexported.CLASS_POINTERS_BASE);
 
     final String symbol;
 
@@ -138,6 +138,9 @@ final class JvmSymbols {
     p.jumpIf(row, Test.NOT_BELOW, end, unmap);
     Word name = p.add(names, p.load(row, 0, 4));
     for (Needed needed : Needed.values()) {
+      if (needed.symbol.isEmpty()) {
+        continue;
+      }
       Label other = p.label();
       jumpUnlessNamed(p, name, needed.symbol, other);
       library.store(p, placeOf(needed), p.add(p.load(info, 8), p.load(row, 8)));

@@ -349,6 +349,10 @@ public final class Description {
     public static final String ALLOCATE_HEAP =
         "_Z12AllocateHeapm8MEMFLAGSN17AllocFailStrategy13AllocFailEnumE";
     public static final String BUFFER_BLOB_CREATE = "_ZN10BufferBlob6createEPKci";
+    public static final String METASPACE_GLOBAL_INITIALIZE = NONE;
+    public static final String CLASS_POINTERS_INITIALIZE = NONE;
+    public static final String CLASS_POINTERS_INITIALIZE_AS_GIVEN = NONE;
+    public static final String CLASS_POINTERS_BASE = NONE;
     public static final String CHUNK_NEXT_CHOP = "_ZN5Chunk9next_chopEv";
     public static final String CI_CALL_TRANSLATE =
         "_ZN17ciVirtualCallData14translate_fromEPK11ProfileData";

@@ -379,6 +379,12 @@ public final class Description {
     public static final String ALLOCATE_HEAP =
         "_Z12AllocateHeapm6MemTagN17AllocFailStrategy13AllocFailEnumE";
     public static final String BUFFER_BLOB_CREATE = "_ZN10BufferBlob6createEPKcj";
+    public static final String METASPACE_GLOBAL_INITIALIZE = "_ZN9Metaspace17global_initializeEv";
+    public static final String CLASS_POINTERS_INITIALIZE =
+        "_ZN23CompressedKlassPointers10initializeEPhm";
+    public static final String CLASS_POINTERS_INITIALIZE_AS_GIVEN =
+        "_ZN23CompressedKlassPointers29initialize_for_given_encodingEPhmS0_i";
+    public static final String CLASS_POINTERS_BASE = "_ZN23CompressedKlassPointers5_baseE";
     public static final String CHUNK_NEXT_CHOP = "_ZN5Chunk9next_chopEPS_";
     public static final String CI_CALL_TRANSLATE = NONE;
     public static final String CI_CALL_VTABLE = NONE;
