@@ -54,18 +54,22 @@ By hand, with G1 and both JVMs on one core, as the median and the range of four 
 
 The pair at 130 was the first after the plain JVM had rested. Paired directly, the last instance ran at 102% (95 to 104) of the one without that fix.
 
-By `lab compare --size medium`, with huge pages and two starts each:
+By `lab compare --size medium`, with huge pages two starts each, and one plain twin, whose own luck is in each figure:
 
 | Service | Shape | With | Speed | Lost capacity, s |
 | --- | --- | --- | --- | --- |
 | `orders --datadog` | small | The first five fixes | 97.5 | 13.0, against plain `java`'s 26.6 |
 | `orders --datadog` | usual | Those, and receivers by context | 98.9 | 9.7 |
 | `orders --datadog` | small | All, and receivers by context | 106.1 | 12.8 |
+| `orders --datadog` | small, JDK 21 | The same | 104.5 | 12.3 |
+| `orders --datadog` | usual | The same | 96.2: one start at 88, and one at 104 | Infinite for the slow one |
+| `orders` | small | The same | 108.7 | 5.9 |
 | `catalog` | small | The first four fixes | 99.4 | 4.9 |
 | `parcels` | small | The first five, and receivers by context | 98.2 | 2.7 |
 
 ## What is left
 
+- Of two starts from one seeder, on two cores beside Datadog, one stayed at 88%. The cause is not known.
 - One instance ran Tomcat's `getTask` in the interpreter although that had C2's code, which took about 1.5% of its time. Its callers were frames of `runWorker` in code that had been dropped, and that never return. Plain `java` spent as much in the interpreter in some runs.
 - The kernel `Buf` still waits for its hand-over. Folding its offset [would show a setting](fixed-handles.md#what-it-costs).
 - The kernels `Npe`, `Index` and `FarNpe` ran at 93 to 106% with eight seeders, so their rare slow runs did not come back, and have no known cause.
