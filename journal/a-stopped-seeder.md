@@ -26,7 +26,18 @@ An instance may not inline a method that has shared code, as that code collects 
 
 Each row has one seeder. The last two also had receivers by calling context, which we did not separate. But most of their hot code was compiled by the start itself, whose C2 worked for 13 to 15 s against 9. Keeping the entries in memory was not built, as the agent has only 8 MB of the heap. So the seeder drops such code, and compiles it again once the list is through.
 
-**Cost.** A start from such an early pack loses 4 s more, and has that back within a minute. The seeder makes a tenth more compiles, all of them small. Starts from its whole pack lost 3.1, 3.1 and 4.1 s, at 98 to 101%.
+**Cost.** A start of payments from such an early pack loses 4 s more, and has that back within a minute. The seeder makes a tenth more compiles, all of them small. Starts from its whole pack lost 3.1, 3.1 and 4.1 s, at 98 to 101%.
+
+**On shop the price is higher.** On one core at full load, its seeder is still amid the list after four minutes, which fits the report. One start from each of two such packs, on a busy machine:
+
+| | Entries | Loss by its own speed, s | Steady speed |
+| --- | --- | --- | --- |
+| Callees at once | 4,317 | 54 | 93.2 |
+| Callees put off | 2,056 | 118 | 98.9 |
+| Plain `java` | | 124 | 100 |
+
+So such a pack now does no lasting harm, but hardly helps, and the start has its 64 s back only after about 20 minutes. We kept it because instances mostly live longer, and because a start below 90% never reaches full speed.
+Better would be an instance that takes the callees at once, and replaces its own callers when their entries come. [A patch](patches/late-entries.patch) has half of that. It cannot help once the seeder is gone.
 
 An heir puts nothing off. Its list has only methods that were seen to run by themselves. We did not time its early packs.
 
@@ -50,4 +61,4 @@ Lukewarm methods are compiled from younger profiles, as they always were beside 
 
 ## Not run
 
-The Spring Boot service of the report, shop and quotes. Starts on other traffic than the seeder's kind. A fleet, whose early starts also meet the later entries.
+The Spring Boot service of the report, quotes, and shop's sweep. Starts on other traffic than the seeder's kind. A fleet, whose early starts also meet the later entries.
