@@ -59,7 +59,8 @@ A service of 40 loops was seeded with arrays of 1 to 3 elements, and then got 20
 | 445 | Six later starts | 87 to 118 | 74 to 99 |
 | 445 | The first seven, which had handed over 40% of their methods when the run ended | 177 to 327 | |
 
-The later starts were 140 s old, and still dearer than the controls. Whether their code is slower, or their age shows, was not found out.
+A second run had a quarter more load, and went on for longer. It was found slow after 254 s, at 14.1% (12.3 to 16.1), and seeded again after 298 s. After 545 s the first seven ran no shared code. Five of them took 82 to 88 µs, and two still 109 and 119. The later starts took 81 to 88, and the controls 80 to 92.
+`savings` still showed 29% then, since an instance reports its last settled window until it has a new one.
 
 With less than half of that load there was no verdict after 300 s. A control then used 1.5% of a core, so a few milliseconds of compiling in a window kept it from settling, and the wall clock multiplies those on crowded cores.
 
