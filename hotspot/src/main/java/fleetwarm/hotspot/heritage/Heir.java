@@ -23,16 +23,9 @@ public final class Heir {
   /** A hot method of the last release that C2 can compile now. The lowest rank is the hottest. */
   public record Ripe(long method, int rank) {}
 
-  /**
-   * The last part in so many of the hot methods may be of classes that this release never loads.
-   */
-  private static final int STRAGGLERS = 10;
-
   /** Seeders each go through so many in an order of their own, so as to compile different ones. */
   private static final int BAND = 64;
 
-  private static final long QUIET_NS = 10_000_000_000L;
-  private static final long BUSY_CPU_NS = 2_000_000_000L;
   private static final long LEAST_PAUSE_NS = 100_000_000;
 
   /** A look takes one part in so many of a core: while C2 lacks work, and at other times. */
@@ -46,6 +39,7 @@ public final class Heir {
   private final Estate estate;
   private final int salt = new Random().nextInt(BAND);
   private final List<Ripe> ripe = new ArrayList<>();
+  private final Ripening ripening = new Ripening();
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
   private @Nullable ProfileMatcher matcher;
   public final Respite respite = new Respite();
@@ -54,8 +48,6 @@ public final class Heir {
   private boolean wasOver;
   private long nextLookNs = System.nanoTime();
   private long endNs;
-  private long quietSinceNs = System.nanoTime();
-  private long cpuAtQuietNs;
   private long addedWork;
   private volatile int inherited;
   private volatile int changed;
@@ -130,24 +122,12 @@ public final class Heir {
     return matcher != null;
   }
 
-  /**
-   * Whether the wait has nothing more to gain: C2 has been asked for all but a few hot methods; or
-   * for most, and the service has long been busy without the others. Call it often.
-   */
+  /** See {@link Ripening#isThrough}. */
   public boolean isThrough(boolean hasAskedForAll, long nowNs, long cpuNs) {
-    if (matcher == null || wasOver) {
-      return false;
-    }
-    boolean isQuiet = nowNs - quietSinceNs >= QUIET_NS;
-    boolean isStuck = isQuiet && cpuNs - cpuAtQuietNs >= BUSY_CPU_NS;
-    if (isQuiet || !hasAskedForAll) {
-      quietSinceNs = nowNs;
-      cpuAtQuietNs = cpuNs;
-    }
-    int hot = matcher.heritage.hot;
-    return hasAskedForAll
-        && hot > 0
-        && matcher.ripeMethods() >= hot - hot / (isStuck ? 2 : STRAGGLERS);
+    return matcher != null
+        && !wasOver
+        && ripening.isThrough(
+            matcher.ripeMethods(), matcher.heritage.hot, hasAskedForAll, nowNs, cpuNs);
   }
 
   /** See {@link ProfileMatcher#isTooEarlyFor}. */

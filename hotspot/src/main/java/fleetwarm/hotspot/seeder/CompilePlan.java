@@ -116,6 +116,7 @@ final class CompilePlan {
   private Stage stage = Stage.OPENING;
   private boolean hurries;
   private boolean hasInherited;
+  private boolean hasInheritedEnough;
   private boolean hasHeard;
   private int untraced;
   private int looksForUntraced;
@@ -184,6 +185,13 @@ final class CompilePlan {
     hasInherited = true;
     notesOf(id).isInherited = true;
     hottest.inherit(id, rank);
+  }
+
+  /**
+   * Hears that the wait ends because the last release's hot methods have proved to be this one's.
+   */
+  void inheritedEnough() {
+    hasInheritedEnough = true;
   }
 
   /** Hears of each compile of C2's, and tells whether it is one to judge for an entry. */
@@ -293,6 +301,7 @@ final class CompilePlan {
     hottest = new HottestFirst();
     putOff.clear();
     hasInherited = false;
+    hasInheritedEnough = false;
     stage = Stage.PROFILING;
   }
 
@@ -314,7 +323,7 @@ final class CompilePlan {
         askForLukewarm(jit);
         busyNs = nowNs;
       }
-    } else if (awaitsQuiet(jit, nowNs) || !(hurries || jit.mayList())) {
+    } else if (awaitsQuiet(nowNs) || !(hurries || jit.mayList())) {
       return;
     } else if (hurries && askForHot(jit)) {
       busyNs = nowNs;
@@ -328,8 +337,9 @@ final class CompilePlan {
   }
 
   /** Hot callers go before the lukewarm, unless an earlier release has told what they inline. */
-  private boolean awaitsQuiet(Jit jit, long nowNs) {
-    return nowNs - busyNs < QUIET_NS && (hurries || stage != Stage.CATCHING_UP || !jit.isHeir());
+  private boolean awaitsQuiet(long nowNs) {
+    return nowNs - busyNs < QUIET_NS
+        && (hurries || stage != Stage.CATCHING_UP || !hasInheritedEnough);
   }
 
   /** Asks for each hot method without C2's code, and tells whether any code is still to come. */

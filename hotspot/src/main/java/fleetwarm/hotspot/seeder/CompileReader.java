@@ -162,6 +162,7 @@ final class CompileReader implements Runnable {
         setup.standing().giveUp(e.getClass().getName());
       }
     } finally {
+      hasSeenTraffic = false; // Or an heir whose heap was full could pass for done.
       stage = Stage.DONE;
     }
   }

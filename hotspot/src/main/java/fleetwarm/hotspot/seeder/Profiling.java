@@ -59,6 +59,7 @@ final class Profiling implements AutoCloseable {
         && heir.isThrough(!plan.hasHottest(), System.nanoTime(), CpuTime.ofProcessNs())) {
       heir.advance(session.vm, session.capturer, /* waits= */ false);
       settling.endAt(Census.take().facts());
+      plan.inheritedEnough();
     }
     heir.advance(session.vm, session.capturer, !isOver && settling.phase() == Phase.PROFILING);
     for (Heir.Ripe ripe = heir.nextRipe(); ripe != null; ripe = heir.nextRipe()) {

@@ -98,6 +98,28 @@ class CompilePlanTest {
     assertThat(jit.entries.indexOf(1L)).isGreaterThanOrEqualTo(40 - HottestFirst.BACKLOG);
   }
 
+  /**
+   * If little of the last release fits, the JVM must first have had time to ask for what is hot.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, LUKEWARM", "false, CATCHING_UP"})
+  void heir_goesOnToTheLukewarmAtOnce_onlyIfItHasInheritedEnough(boolean isEnough, Stage stage) {
+    RecordedJit jit = new RecordedJit(THREE_HOT);
+    jit.isHeir = true;
+    jit.enter(Phase.PROFILING);
+    jit.plan.inherit(1, 0);
+    jit.runFor(1_000);
+    if (isEnough) {
+      jit.plan.inheritedEnough();
+    }
+
+    jit.enter(Phase.SETTLED);
+
+    assertThat(jit.plan.stage()).isEqualTo(stage);
+    finish(jit);
+    assertThat(jit.entries).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
   @Test
   void lukewarm_thatAnotherSeederHasPublished_isLeftOut() {
     RecordedJit jit = afterAWait("300 0 5\n400 0 5\n100 0 5");

@@ -52,6 +52,7 @@ final class RecordedJit implements Jit {
   final Set<Long> inlinable = new HashSet<>();
   final Set<Long> publishedByOthers = new HashSet<>();
   Phase phase = Phase.OPENING;
+  boolean isHeir;
   double busyCores;
   long nowMs;
   int longestBacklog;
@@ -168,7 +169,7 @@ final class RecordedJit implements Jit {
 
   @Override
   public boolean isHeir() {
-    return false;
+    return isHeir;
   }
 
   @Override
