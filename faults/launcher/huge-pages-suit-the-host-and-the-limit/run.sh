@@ -15,6 +15,7 @@ usual_host() {
   echo '0::/pod/app' >cgroup
   echo max >group/pod/app/memory.max
   echo $((1 << 30)) >group/pod/memory.max
+  printf 'anon %d\nfile %d\n' $((1 << 20)) $((900 << 20)) >group/pod/memory.stat
 }
 
 # The JVM would need more of the group's files, so it sees no mounts.
@@ -38,37 +39,47 @@ gets() {
 build() { grep -o '"fingerprint": "[0-9a-f]*"' stats.json; }
 
 usual_host
-gets huge 'half of a limit of 1 GiB' -XX:+UseG1GC -Xmx512m
+gets huge 'a quarter of a limit of 1 GiB' -XX:+UseG1GC -Xmx256m
 build >with
-gets 'small, as given' 'its own option' -XX:+UseG1GC -Xmx512m -XX:-UseTransparentHugePages
+gets 'small, as given' 'its own option' -XX:+UseG1GC -Xmx256m -XX:-UseTransparentHugePages
 build >without
 cp with expected && cp without got && compare 'the builds with them and without'
 grep -q '[1-9a-f]\{2\}' with || broken "no fingerprint: $(cat stats.json)"
 export JAVA_TOOL_OPTIONS=-XX:-UseTransparentHugePages
-gets 'small, as given' 'its own option, which the JVM reads before ours' -Xmx512m
+gets 'small, as given' 'its own option, which the JVM reads before ours' -Xmx256m
 unset JAVA_TOOL_OPTIONS
 
 gets huge 'the usual heap' -XX:+UseSerialGC
-gets small 'a heap near the limit' -Xmx700m
-gets small 'a share near the limit' -XX:MaxRAMPercentage=70
+few_buffers=-XX:MaxDirectMemorySize=10m
+gets small 'a heap near the limit' -Xmx700m $few_buffers
+gets small 'a share near the limit' -XX:MaxRAMPercentage=70 $few_buffers
+gets huge 'half of the limit, with few direct buffers' -Xmx512m $few_buffers
+gets small 'half of the limit, with as much for direct buffers' -Xmx512m
+gets small 'more for direct buffers than for the heap' -Xmx256m -XX:MaxDirectMemorySize=600m
+echo "anon $((300 << 20))" >group/pod/memory.stat
+gets small 'a limit that others have used' -Xmx256m
 gets 'huge, as given' 'its own option near the limit' -Xmx700m -XX:+UseTransparentHugePages
 echo '4:cpu,memory:/old' >cgroup
 echo $((700 << 20)) >group/memory/old/memory.limit_in_bytes
-gets small 'a limit of the first version' -Xmx512m
-gets small 'the parallel collector' -XX:+UseParallelGC -Xmx512m
-is_jdk_21 || gets small 'ZGC' -XX:+UseZGC -Xmx512m
+gets small 'a limit of the first version' -Xmx256m
+echo '4:cpu,memory:/old' >cgroup
+echo $((1 << 30)) >group/memory/old/memory.limit_in_bytes
+printf 'rss 0\ntotal_rss %d\n' $((300 << 20)) >group/memory/old/memory.stat
+gets small 'one of those that others have used' -Xmx256m
+gets small 'the parallel collector' -XX:+UseParallelGC -Xmx256m
+is_jdk_21 || gets small 'ZGC' -XX:+UseZGC -Xmx256m
 
 echo 'always madvise [never]' >$thp/enabled
-gets small 'a host that gives none' -Xmx512m
+gets small 'a host that gives none' -Xmx256m
 fragment() { echo 'Node 0, zone   Normal 900000 9000 9000 9000 9000 9000 900 900 900 20 10' >buddyinfo; }
 fragment
-gets small 'a fragmented host' -Xmx512m
+gets small 'a fragmented host' -Xmx256m
 fragment
 echo 'always [defer] defer+madvise madvise never' >$thp/defrag
-gets huge 'a fragmented host that lets no thread wait' -Xmx512m
+gets huge 'a fragmented host that lets no thread wait' -Xmx256m
 
 fragment
 echo 1 >expected
-on_host doctor -- -XX:+UseG1GC -Xmx512m -cp classes Pages | grep -c 'no huge pages.*too few' >got
+on_host doctor -- -XX:+UseG1GC -Xmx256m -cp classes Pages | grep -c 'no huge pages.*too few' >got
 compare "doctor's advice"
 finish

@@ -3,8 +3,8 @@
 #include "files.h"
 #include "memory.h"
 
-// A limit must leave so much beside the heap and its collector's tables, which take a 16th of it.
-// A Spring Boot service uses about two thirds of that.
+// A limit must leave so much beside the heap, its collector's tables, which take a 16th of it, and
+// the direct buffers. A Spring Boot service uses about two thirds of that.
 enum { BESIDE_HEAP = 384 << 20, HEAP_FOR_EACH_BYTE_OF_TABLES = 16 };
 
 // The word that is in brackets.
@@ -27,14 +27,22 @@ static double largest_heap(const JvmOptions *jvm, double memory) {
   return share > jvm->first_heap ? share : jvm->first_heap;
 }
 
+// Huge pages make those parts of the heap resident that a service never touches. So all that the
+// JVM may take has to fit, and by default its direct buffers may take as much as its heap.
+static double largest_need(const JvmOptions *jvm, double heap) {
+  double buffers = jvm->direct_buffers > 0 ? jvm->direct_buffers : heap;
+  return heap + heap / HEAP_FOR_EACH_BYTE_OF_TABLES + buffers + BESIDE_HEAP;
+}
+
 const char *risk_of_huge_pages(const JvmOptions *jvm) {
-  double memory = memory_limit(), heap = largest_heap(jvm, memory);
+  Memory memory = memory_for_process();
+  double heap = largest_heap(jvm, memory.limit);
   if (jvm->has_parallel_gc) {
     return "the parallel collector would round the sizes of its spaces to them";
   } else if (jvm->sizes_code_heaps) {
     return "the JVM would round the given sizes of its code heaps to them";
-  } else if (heap + heap / HEAP_FOR_EACH_BYTE_OF_TABLES + BESIDE_HEAP > memory) {
-    return "they take more memory, and the limit leaves little beside the heap";
+  } else if (largest_need(jvm, heap) > memory.left) {
+    return "they take more memory, and the limit leaves little beside the heap and direct buffers";
   } else if (!MATCHES(kernels_choice("defrag"), "defer", "never") && free_in_huge_pages() < heap) {
     return "this host has too few of them free, so threads would wait while it makes more";
   }
