@@ -187,6 +187,7 @@ public class CommonSymbols {
   public static final String INTERPRETED_VFRAME_VTABLE = "_ZTV17interpretedVFrame";
   public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
       "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
+  public static final String JAVA_THREAD_INTERRUPT = "_ZN10JavaThread9interruptEv";
   public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
   public static final String JAVA_THREAD_SUSPEND = "_ZN10JavaThread12java_suspendE*";
   public static final String JAVA_THREAD_THREAD_OBJ = "_ZNK10JavaThread9threadObjEv";

@@ -145,6 +145,9 @@ public final class Suspension {
     Word state = p.call(Libjvm.symbol(Unexported.THREAD_GET_THREAD_STATUS), objectOf(p, thread));
     p.jumpIf(p.low(state, Integer.BYTES), Test.UNEQUAL, Word.of(AT_MONITOR), done);
     p.setBits(findings, 0, BLOCKED, true);
+    // This only has it try again. The monitor's next turn may have gone to a virtual thread, which
+    // will never take it and wake the rest.
+    p.call(Libjvm.symbol(Unexported.JAVA_THREAD_INTERRUPT), thread);
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();
