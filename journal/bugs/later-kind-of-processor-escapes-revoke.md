@@ -15,8 +15,10 @@
 | A stand-in for the name alone | Not built. With the fleet key, names such as `v1` belong to many programs. |
 | A stand-in for the release | Chosen. It needs no new format, and nodes of cd585b2e copy it. |
 
+**Mended since.** Beside one node of cd585b2e, the command took that node's word for the release, which lacks the name. It then stored no stand-in, and exited with 0. An upgraded node's word now outranks it.
+
 **Cost.** A second survey in `revoke`. Nodes of cd585b2e list the stand-in as a revoked build with no name.
 
-**Left.** A seeder tells its traits just after it has saved its first code, so that code is served for about a second. If the seeder is killed in between, it is served until the next seeder saves. Only upgraded nodes look. `pin NAME` still misses a later kind, which costs one cold start after a rollback.
+**Left.** A seeder tells its traits just after it has saved its first code, so that code is served for about a second. If the seeder is killed in between, it is served until the next seeder saves. Only upgraded nodes look. A release that has no code yet gets no stand-in. `pin NAME` still misses a later kind, which costs one cold start after a rollback.
 
-**Test.** `faults/cluster/later-kind-of-processor-escapes-revoke`, and two tests in `PipelineTest`.
+**Test.** `faults/cluster/later-kind-of-processor-escapes-revoke`, and three tests in `PipelineTest`.

@@ -260,7 +260,8 @@ final class NoteReader {
     List<Note> notes = new ArrayList<>();
     notes.add(
         new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS));
-    notes.add(new Note(Note.Kind.CODE, traits.release(), 0));
+    // It outranks that of a node of cd585b2e, which leaves the name out.
+    notes.add(new Note(Note.Kind.CODE, traits.release(), 1));
     String processor = traits.get(Traits.PROCESSOR);
     if (processor != null) {
       notes.add(new Note(Note.Kind.PROCESSOR, processor, 0));

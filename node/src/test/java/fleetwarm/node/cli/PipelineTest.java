@@ -15,6 +15,7 @@ import fleetwarm.node.cli.CommandsTest.Result;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.node.store.RevokedReleases;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
@@ -411,6 +412,14 @@ class PipelineTest {
     assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
     assertThat(run("revoke", "--expect=0", kind(1).toString()).status()).isZero();
     assertThat(isRevokedOnceSaved(2, "bad", "main")).isFalse();
+  }
+
+  @Test
+  void status_besideANodeThatTellsOnlyTheCode_keepsTheReleasesName() throws Exception {
+    cluster.startAll();
+    assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
+    BuildNotes ofOldNode = new BuildNotes(List.of(new Note(Note.Kind.CODE, "bad", 0)));
+    assertThat(builds().get(0).notes().and(ofOldNode).code()).matches(Traits::isNamed);
   }
 
   private static Hash kind(int number) {
