@@ -10,6 +10,7 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.OverheadLimit;
 import fleetwarm.hotspot.vm.VmCode;
@@ -24,6 +25,13 @@ final class FailedAllocations {
   private static final long EXCEPTION = VmTables.offset("ThreadShadow::_pending_exception");
   private static final int ROW_SHIFT = Integer.numberOfTrailingZeros(VmTables.sizeOf("PcDesc"));
 
+  /**
+   * The VM gives only its first four errors a trace, and one may fail in a few nested methods. More
+   * second tries would gain nothing, and would hide each error of the {@link OverheadLimit}.
+   */
+  private static final Word MOST_SECOND_TRIES = Word.of(4 * 3);
+
+  private final Word failures = Word.of(Raw.allocate(Integer.BYTES));
   private final long rowOfCall = rowOfCall();
   private final long restoreObjects = RemovedObjects.restorer();
 
@@ -41,6 +49,7 @@ final class FailedAllocations {
   private long allocating(long original, int threadAt) {
     Procedure p = new Procedure();
     Label usual = p.label();
+    Label unreported = p.label();
     Label hasRemovedObjects = p.label();
     Label done = p.label();
     Word thread = p.argument(threadAt);
@@ -49,12 +58,16 @@ final class FailedAllocations {
     p.jumpIfZero(row, usual);
     Word flags = p.load(row, VmTables.offset("PcDesc::_flags"), 4);
     p.jumpIfZero(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")), usual);
+    Word removed = p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4);
+    p.jumpUnlessZero(removed, unreported);
+    p.jumpIf(p.load(failures, 0, Integer.BYTES), Test.NOT_BELOW, MOST_SECOND_TRIES, usual);
+    p.mark(unreported);
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
     Word object = p.call(original, p.argument(0), p.argument(1), p.argument(2));
     p.jumpIfZero(p.load(thread, EXCEPTION), done);
     p.store(thread, EXCEPTION, Word.ZERO);
+    p.increase(failures, 0, 1);
     OverheadLimit.liftForNextCollection(p);
-    Word removed = p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4);
     p.jumpUnlessZero(removed, hasRemovedObjects);
     p.call(Libjvm.symbol(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME), thread);
     p.mark(done);
