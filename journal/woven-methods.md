@@ -24,8 +24,8 @@
 | Run the weaver again without settings | Not built. It would run the service's code. |
 | **Match the steps against the method's file and whole bodies of advice in the agent's jar** | Chosen. A body costs four bytes a step, and a seeder reads them at its first woven method. |
 
-Byte Buddy puts *wiring* between the steps: loads, casts, tests for null, the method's own names, and each agent's code for failures and added fields. `secrets/Wiring` lists it. Its order is not checked, and it may hold a zero, a class of the build or a small
-index, so a setting of that kind can show. [The manual](../docs/hotspot.md#what-stays-private) says so. The first version also let `new Limit(2)` pass as an index, and let advice that only returns `true` vouch for any `true`.
+Byte Buddy puts *wiring* between the steps: loads, casts, tests for null, the method's own names, and each agent's code for failures and added fields. `secrets/Wiring` lists it. Its order is not checked. At first any zero, class or field
+of the build passed for it, and so [such settings showed](reviews/woven-methods.md). The first version also let `new Limit(2)` pass as an index, and let advice that only returns `true` vouch for any `true`.
 
 With that first version, three hot woven methods were left beside Datadog. They are the controller's, into which its debugger weaves a probe's number at run time. Beside OpenTelemetry 2.34.0 they were two of the JDK's, which it rewrites by hand, and one lambda.
 

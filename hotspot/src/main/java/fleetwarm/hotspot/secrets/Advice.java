@@ -40,8 +40,11 @@ final class Advice {
     words = digests(allWords);
   }
 
+  /** Datadog names some advice for its job alone, as in {@code PoolInstrumentation$Run}. */
   static boolean isCopiedFrom(String entry) {
-    return (entry.contains("Advice") || entry.contains("Template"))
+    return (entry.contains("Advice")
+            || entry.contains("Template")
+            || entry.contains("Instrumentation$"))
         && entry.contains(".class")
         && !entry.contains("net/bytebuddy/");
   }

@@ -39,6 +39,24 @@ final class AdviceBodies {
         method.visibleAnnotations == null ? List.<AnnotationNode>of() : method.visibleAnnotations) {
       if (mark.desc.endsWith("/Advice$OnMethodEnter;")
           || mark.desc.endsWith("/Advice$OnMethodExit;")) {
+        return !takesASetting(method, mark.desc.substring(0, mark.desc.lastIndexOf('$') + 1));
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Tells whether a parameter has annotations, but none of Byte Buddy's. The agent then says at run
+   * time what stands in its place, which may look like wiring: a zero, a class or a field.
+   */
+  private static boolean takesASetting(MethodNode advice, String byteBuddys) {
+    List<AnnotationNode>[] parameters = advice.visibleParameterAnnotations;
+    for (int i = 0; parameters != null && i < parameters.length; i++) {
+      boolean isBound = parameters[i] == null;
+      for (int at = 0; !isBound && at < parameters[i].size(); at++) {
+        isBound = parameters[i].get(at).desc.startsWith(byteBuddys);
+      }
+      if (!isBound) {
         return true;
       }
     }

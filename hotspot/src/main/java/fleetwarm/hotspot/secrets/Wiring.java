@@ -8,15 +8,19 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * The instructions with which a weaver joins its advice to one method. They hand over the method's
  * values and its own names, skip it, and report what the advice has thrown. None computes anything,
- * or has a literal other than those names, a zero and a place among the arguments.
+ * or has a literal other than those names, a variable's first value and a place among the
+ * arguments.
  */
 final class Wiring {
   /** The package in which OpenTelemetry's agent generates the classes for its added fields. */
@@ -30,6 +34,7 @@ final class Wiring {
           "io/opentelemetry/javaagent/shaded/instrumentation/api/internal/cache/Cache",
           "datadog/slf4j/Logger",
           "datadog/trace/bootstrap/BoxedContextStores",
+          "datadog/trace/bootstrap/ExceptionLogger",
           "datadog/trace/bootstrap/FieldBackedContextStores",
           "datadog/trace/bootstrap/InstrumentationErrors",
           "datadog/trace/bootstrap/blocking/BlockingExceptionHandler");
@@ -47,6 +52,8 @@ final class Wiring {
 
   private static final Set<String> DESCRIBERS =
       Set.of(
+          "java/lang/Class.getMethod",
+          "java/lang/Class.getConstructor",
           "java/lang/Class.getDeclaredMethod",
           "java/lang/Class.getDeclaredConstructor",
           "java/lang/String.concat");
@@ -90,10 +97,6 @@ final class Wiring {
     int opcode = step.getOpcode();
     return switch (opcode) {
       case Opcodes.ACONST_NULL,
-          Opcodes.ICONST_0,
-          Opcodes.LCONST_0,
-          Opcodes.FCONST_0,
-          Opcodes.DCONST_0,
           Opcodes.IFNULL,
           Opcodes.IFNONNULL,
           Opcodes.IFEQ,
@@ -102,7 +105,11 @@ final class Wiring {
           Opcodes.AALOAD,
           Opcodes.AASTORE ->
           true;
-      case Opcodes.CHECKCAST, Opcodes.INSTANCEOF, Opcodes.ANEWARRAY -> wording.knows(step);
+      case Opcodes.CHECKCAST, Opcodes.ANEWARRAY -> wording.knows(step);
+      case Opcodes.INSTANCEOF ->
+          startsWithOneOf(HELPERS, ((TypeInsnNode) step).desc) && wording.knows(step);
+      case Opcodes.LCONST_0, Opcodes.FCONST_0, Opcodes.DCONST_0 -> isStored(step);
+      case Opcodes.ICONST_0 -> isStored(step) || isPlace(step, 0);
       case Opcodes.ICONST_1,
           Opcodes.ICONST_2,
           Opcodes.ICONST_3,
@@ -113,7 +120,9 @@ final class Wiring {
       case Opcodes.LDC ->
           ((LdcInsnNode) step).cst instanceof String text
               ? namesItsPlace(text)
-              : ((LdcInsnNode) step).cst instanceof Type && wording.knows(step);
+              : ((LdcInsnNode) step).cst instanceof Type named
+                  && isOwn(named)
+                  && wording.knows(step);
       default ->
           step instanceof VarInsnNode
               || (opcode >= Opcodes.POP && opcode <= Opcodes.SWAP)
@@ -124,7 +133,8 @@ final class Wiring {
   private boolean usesMemberForWiring(AbstractInsnNode step) {
     if (step instanceof FieldInsnNode field) {
       return startsWithOneOf(HELPERS, field.owner)
-          || wording.isSelfOrSupertype(field.owner)
+          || (wording.isSelfOrSupertype(field.owner)
+              && (isAccessor(type, method.name) || provenance.advice().mentions(field.name)))
           || (isBox(field.owner) && field.name.equals("TYPE"));
     }
     return step instanceof MethodInsnNode call
@@ -133,23 +143,43 @@ final class Wiring {
             || (isBox(call.owner) && (call.name.equals("valueOf") || call.name.endsWith("Value"))));
   }
 
+  /** Tells whether a class is the method's own, one in its signature, or a helper. */
+  private boolean isOwn(Type named) {
+    return named.equals(Type.getType(type))
+        || method.desc.contains(named.getDescriptor())
+        || startsWithOneOf(HELPERS, named.getInternalName());
+  }
+
+  private static boolean isStored(AbstractInsnNode value) {
+    AbstractInsnNode next = value.getNext();
+    if (next instanceof JumpInsnNode jump && jump.getOpcode() == Opcodes.GOTO) {
+      next = jump.label;
+    }
+    while (next instanceof LabelNode) {
+      next = next.getNext();
+    }
+    return next instanceof VarInsnNode && next.getOpcode() >= Opcodes.ISTORE;
+  }
+
   /** A place in an array of the arguments, its length, or the number of an added field. */
   private boolean isPlace(AbstractInsnNode step, int number) {
     AbstractInsnNode next = step.getNext();
     if (next instanceof MethodInsnNode call && call.name.equals("getContextStore")) {
       return startsWithOneOf(HELPERS, call.owner);
     }
-    return number > 0
+    return number >= 0
         && number <= Type.getArgumentTypes(method.desc).length + 1
-        && (is(next, Opcodes.ANEWARRAY) || is(next, Opcodes.AALOAD) || followsElement(step));
+        && (is(next, Opcodes.ANEWARRAY) || is(next, Opcodes.AALOAD) || fillsArray(step));
   }
 
   /**
    * Tells whether an instruction gives the index of the next element that an array is filled with.
    */
-  private static boolean followsElement(AbstractInsnNode step) {
+  private static boolean fillsArray(AbstractInsnNode step) {
     AbstractInsnNode copy = step.getPrevious();
-    return copy != null && is(copy, Opcodes.DUP) && is(copy.getPrevious(), Opcodes.AASTORE);
+    return copy != null
+        && is(copy, Opcodes.DUP)
+        && (is(copy.getPrevious(), Opcodes.AASTORE) || is(copy.getPrevious(), Opcodes.ANEWARRAY));
   }
 
   private boolean namesItsPlace(String text) {
@@ -157,7 +187,8 @@ final class Wiring {
         || text.equals(method.desc)
         || text.equals(type.getName())
         || reportsFailureIn(type.getName(), text)
-        || (text.contains("Advice") && provenance.isAgentClass(text.replace('.', '/')));
+        || (Advice.isCopiedFrom(text + ".class")
+            && provenance.isAgentClass(text.replace('.', '/')));
   }
 
   private static boolean is(@Nullable AbstractInsnNode step, int opcode) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,11 +34,13 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Byte Buddy weaves here as it does in the agents of OpenTelemetry and Datadog. */
 class WovenMethodTest {
   public static class Till {
     int sales;
+    Object owner;
 
     public int price(int amount, String currency) {
       sales++;
@@ -67,6 +71,35 @@ class WovenMethodTest {
     @Advice.OnMethodEnter
     static void enter(@Setting Object tag) {
       System.err.println(tag);
+    }
+  }
+
+  /** Has the steps of {@link TaggingAdvice}, and so would vouch for it. */
+  static class PrintingAdvice {
+    @Advice.OnMethodEnter
+    static void enter(@Advice.Argument(1) Object currency) {
+      System.err.println(currency);
+    }
+  }
+
+  static class PickingAdvice {
+    @Advice.OnMethodEnter
+    static void enter(@Setting int place, @Advice.AllArguments Object[] arguments) {
+      System.out.println(arguments[place]);
+    }
+  }
+
+  static class TillInstrumentation {
+    static class Skip {
+      @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class, suppress = Throwable.class)
+      static boolean enter(@Advice.Origin Method method, @Advice.Origin Class<?> type) {
+        return method.getDeclaringClass() != type;
+      }
+
+      @Advice.OnMethodExit
+      static void exit(@Advice.Enter boolean hasSkipped) {
+        note(hasSkipped);
+      }
     }
   }
 
@@ -144,10 +177,11 @@ class WovenMethodTest {
 
   @Test
   void mayTravel_withTheAgentsAdvice_isTrue() throws IOException {
-    addAgent(TimingAdvice.class, TaggingAdvice.class);
+    addAgent(TimingAdvice.class, PrintingAdvice.class, TillInstrumentation.Skip.class);
 
     assertThat(priceTravels(woven(timing()))).isTrue();
-    assertThat(priceTravels(woven(timing(), tagging(Till.class), timing()))).isTrue();
+    assertThat(priceTravels(woven(timing(), Advice.to(PrintingAdvice.class), timing()))).isTrue();
+    assertThat(priceTravels(woven(Advice.to(TillInstrumentation.Skip.class)))).isTrue();
   }
 
   @Test
@@ -157,15 +191,31 @@ class WovenMethodTest {
     assertThat(priceTravels(woven(timing()))).isFalse();
   }
 
-  /** Some are literals of the advice or of the method too. */
+  /** Some are literals of the advice or of the method too, and some look like wiring. */
   static Stream<Object> settings() {
-    return Stream.of("hunter2", "span", "EUR", 1000, 119, 2, 1, true, 7L, 0.19, 'x');
+    return Stream.of(
+        "hunter2",
+        "span",
+        "EUR",
+        1000,
+        119,
+        2,
+        1,
+        true,
+        7L,
+        0.19,
+        'x',
+        0,
+        false,
+        0L,
+        0.0,
+        Path.class);
   }
 
   @ParameterizedTest
   @MethodSource("settings")
   void mayTravel_withASettingWovenIn_isFalse(Object setting) throws IOException {
-    addAgent(TimingAdvice.class, TaggingAdvice.class);
+    addAgent(TimingAdvice.class, TaggingAdvice.class, PrintingAdvice.class);
 
     assertThat(priceTravels(woven(tagging(setting)))).isFalse();
     assertThat(priceTravels(woven(timing(), tagging(setting), timing()))).isFalse();
@@ -179,6 +229,18 @@ class WovenMethodTest {
     assertThat(priceTravels(woven(custom.bind(Setting.class, 2).to(LimitingAdvice.class))))
         .isFalse();
     assertThat(priceTravels(woven(custom.bind(Setting.class, true).to(CheckingAdvice.class))))
+        .isFalse();
+  }
+
+  @Test
+  void mayTravel_withASettingThatPicksAFieldOrAnArgument_isFalse() throws Exception {
+    addAgent(TaggingAdvice.class, PrintingAdvice.class, PickingAdvice.class);
+    Advice.WithCustomMapping custom = Advice.withCustomMapping();
+    Field owner = Till.class.getDeclaredField("owner");
+
+    assertThat(priceTravels(woven(custom.bind(Setting.class, owner).to(TaggingAdvice.class))))
+        .isFalse();
+    assertThat(priceTravels(woven(custom.bind(Setting.class, 1).to(PickingAdvice.class))))
         .isFalse();
   }
 
@@ -199,6 +261,13 @@ class WovenMethodTest {
         Named.of(
             "another number in the method",
             code -> replace(code, Opcodes.BIPUSH, new IntInsnNode(Opcodes.BIPUSH, 107))),
+        Named.of(
+            "a test for a class",
+            code -> {
+              code.insert(new InsnNode(Opcodes.POP));
+              code.insert(new TypeInsnNode(Opcodes.INSTANCEOF, "java/lang/Runnable"));
+              code.insert(new InsnNode(Opcodes.ACONST_NULL));
+            }),
         Named.of(
             "an operator at the end",
             code -> code.insertBefore(code.getLast().getPrevious(), new InsnNode(Opcodes.INEG))));
