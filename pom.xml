@@ -277,6 +277,8 @@
                 <includes>
                   <include>src/**/*.java</include>
                   <include>faults/**/*.java</include>
+                  <include>samples/orders/src/**/*.java</include>
+                  <include>samples/catalog/src/**/*.java</include>
                 </includes>
                 <excludes>
                   <!-- The formatter cannot read a name with a letter past U+FFFF. -->
