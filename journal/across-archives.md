@@ -54,4 +54,4 @@ That flag would slow a start that gets no code, and controls. Clearing it at run
 
 Plain `java` can have the first too. It is experimental, so `heap.so` sets it, unless it has another value than the usual.
 
-**Test.** `faults/fingerprint/archive-keeps-code-with-handles-out`. No test fails if the training's hook or the larger table goes, as they only save time.
+**Test.** `faults/fingerprint/archive-keeps-code-with-handles-out`. `faults/seeding/seeder-follows-the-training-run` has the hook. No test fails if the larger table goes, as it only saves time.
