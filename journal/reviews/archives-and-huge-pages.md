@@ -15,7 +15,7 @@ Reviewed by a model that wrote none of it: [shared code beside archives](../acro
 
 The limit must now also hold what the JVM allows its direct buffers, beside what the group holds already. That costs the flag to a heap of over 300 MB in 1 GiB, and to any of half its limit or more, unless `-XX:MaxDirectMemorySize` is given. `deploy/service.Dockerfile` is among those. The last row stays [open](../../docs/known-issues.md#losses-and-crashes), and so does memory of native libraries: no rule at the launch can know either. Only collapsing what is resident anyway would close the whole kind.
 
-**The manual promised too much,** in two cases that only leave code unused. With compact object headers, `-Xshare:off` is still another build, as the JVM shifts classes by 9 bits in place of 10. And a seeder's dynamic archive has its forms in the `Holder` classes, so an instance without that archive ran shared code in 3 of the test program's methods, against 11 with it. The manual now says both.
+**The manual promised too much,** in two cases that only leave code unused. With compact object headers, `-Xshare:off` is still another build, as the JVM shifts classes by 9 bits in place of 10. And a seeder's dynamic archive has its forms in the `Holder` classes, so an instance without that archive ran shared code in 6 of the test program's methods that were watched, against 17 with it. The manual now says both.
 
 **No test had the hook on training runs.** `faults/seeding/seeder-follows-the-training-run` now fails if a seeder leaves it off. The brake's use of it still has none.
 
