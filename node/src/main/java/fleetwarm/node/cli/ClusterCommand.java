@@ -2,6 +2,7 @@ package fleetwarm.node.cli;
 
 import fleetwarm.node.replica.Members;
 import fleetwarm.protocol.FleetKey;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.HttpURLConnection;
@@ -73,8 +74,8 @@ final class ClusterCommand implements Callable<Integer> {
     for (int i = 0; i < nodes; i++) {
       children.add(start(i, addresses));
     }
-    for (String address : addresses) {
-      awaitReady(address);
+    for (int i = 0; i < nodes; i++) {
+      awaitReady(children.get(i), addresses.get(i));
     }
     System.out.println("ready " + String.join(",", addresses));
     CompletableFuture.allOf(children.stream().map(this::mourn).toArray(CompletableFuture[]::new))
@@ -85,7 +86,7 @@ final class ClusterCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Otherwise the /ready of some other cluster could pass for ours. */
+  /** Otherwise the nodes that do get their ports would call those of another cluster. */
   private static void checkFree(int port) throws IOException {
     try {
       new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
@@ -111,14 +112,16 @@ final class ClusterCommand implements Callable<Integer> {
     command.addAll(List.of("--peers", String.join(",", addresses)));
     command.addAll(List.of("--data", data.resolve("node-" + index).toAbsolutePath().toString()));
     command.addAll(List.of("--key-file", key.path().toAbsolutePath().toString()));
-    return new ProcessBuilder(command)
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
+    return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
-  private void awaitReady(String address) throws IOException, InterruptedException {
-    while (!isReady(address)) {
+  /** Another process may have taken the port since it was checked, and its /ready is not ours. */
+  private void awaitReady(Process child, String address) throws IOException, InterruptedException {
+    boolean listens;
+    try (BufferedReader output = child.inputReader()) {
+      listens = output.lines().anyMatch(line -> line.endsWith(NodeCommand.LISTENING));
+    }
+    while (!listens || !isReady(address)) {
       if (!stopping && !children.stream().allMatch(Process::isAlive)) {
         throw new IOException("a node exited before the cluster was ready; see its message above");
       }

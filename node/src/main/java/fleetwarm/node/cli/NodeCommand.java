@@ -37,6 +37,9 @@ import picocli.CommandLine.Option;
       "  fleetwarm node --listen 0.0.0.0:7400 --advertise b:7400 --peers a:7400,b:7400,c:7400 --data d"
     })
 final class NodeCommand implements Callable<Integer> {
+  /** Tells {@code cluster} that whatever answers on the port is this process. */
+  static final String LISTENING = "the node listens";
+
   private static final int STOP_SECONDS = 5;
   private static final long LAST_LINE_MS = 1_000;
 
@@ -113,6 +116,7 @@ final class NodeCommand implements Callable<Integer> {
     Node node = Node.start(settings, log, failure -> fail(failure, log, output));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log)));
     if (untilInputEnds) {
+      System.out.println(LISTENING);
       new Thread(NodeCommand::exitWhenInputEnds).start();
     }
     Thread.currentThread().join(); // A signal or a failure ends the process.
