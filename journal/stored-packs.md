@@ -14,6 +14,7 @@ A pack of a build over 1 MiB is written as a draft, gets a footer and a name onc
 | Is it torn or damaged? | The node reads all of it against its checksums before the first download, which needs those pages anyway. So nothing is synced. |
 | Is it retired or revoked? | The name has the epoch, and every answer still waits for a majority and passes the guard for revocations. |
 | Does it hide a saved entry? | The log after its bookmark follows it, as the feed always did. |
+| Does it put old code first after a `reseed`? | It is made anew if it lacks more than about a tenth of what has come since that call. |
 | Are the keys the same? | The footer has a hash of the pack key. |
 | Does it endanger a save? | Packs go while less than 2 GiB is free. Publishes are refused below 512 MiB. |
 

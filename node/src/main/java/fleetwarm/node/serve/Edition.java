@@ -127,10 +127,9 @@ final class Edition {
       file = new SegmentFile(spool, channel, this::dropDamaged);
       PackFooter footer = PackFooter.read(channel, spool);
       PackLabel label = footer.label();
-      // Entries that follow a pack are not sorted by hotness, so they must not be most of it.
       if (label.build().id().equals(build)
           && label.fits(view, context.sealer())
-          && context.shelf().build(build.fingerprint()).bytes() <= 2 * label.build().bytes()) {
+          && label.isRecent(context.shelf())) {
         file.load(footer.frames());
         pack.label = label;
         adopt(pack, file, footer, view);

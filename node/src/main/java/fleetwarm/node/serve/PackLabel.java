@@ -6,6 +6,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Sealer;
@@ -43,6 +44,17 @@ record PackLabel(
   boolean fits(View view, Sealer sealer) {
     return covered <= Math.min(view.end(), view.reachedBy(Bookmark.decode(position)))
         && keyId.equals(SealedSegment.keyId(sealer, build.id().fingerprint()));
+  }
+
+  /**
+   * Whether it lacks little of the build, and hardly any of what has come since a call to seed that
+   * again. What it lacks would follow it unsorted, and an instance keeps the first variant.
+   */
+  boolean isRecent(Shelf shelf) {
+    Holding now = shelf.build(build.id().fingerprint());
+    long request = Repairs.arrivalOfRequest(shelf, build.id());
+    return now.bytes() <= 2 * build.bytes()
+        && (request < 0 || now.entries() - build.entries() <= (build.entries() - request) / 10);
   }
 
   static PackLabel read(ByteReader in) {

@@ -20,6 +20,9 @@ final class SimReader {
   final Map<String, Long> arrivedAtMs = new HashMap<>();
   boolean hasWholePack;
 
+  /** Of each routine, the one that an instance would keep. */
+  final Map<String, Long> firstVariants = new HashMap<>();
+
   /** Entries that have come again. */
   int repeats;
 
@@ -65,6 +68,7 @@ final class SimReader {
         body.get(frame);
         for (Received entry : reader.read(opener.openSegment(nonce, frame))) {
           arrivedAtMs.putIfAbsent(entry.routine(), cluster.world.nowMs());
+          firstVariants.putIfAbsent(entry.routine(), entry.variant());
           repeats += variants.add(entry.variant()) ? 0 : 1;
         }
       }

@@ -1,10 +1,17 @@
 package fleetwarm.node.sim;
 
+import static fleetwarm.node.sim.SimCanary.BUILD;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.serve.Budgets;
+import fleetwarm.protocol.Chunk;
+import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Repair;
+import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Sealer;
 import java.io.File;
 import java.io.IOException;
@@ -141,6 +148,31 @@ class StoredPacksTest {
     assertIsMadeAnew(files());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boot_buildWasSeededAgainWhileTheNodeWasDown_getsTheNewCodeFirst(boolean heardOfTheRequest) {
+    saveVariant(1);
+    cluster.runFor(30_000);
+    if (!heardOfTheRequest) {
+      cluster.stop(node);
+    }
+    Note request = Repair.of(0).then(Repair.Stage.RESEED_ASKED, 1).note();
+    save(request.entry(BUILD, ""), request.chunk());
+    if (heardOfTheRequest) {
+      boot(); // As the seeder does.
+      cluster.runFor(30_000);
+      cluster.stop(node);
+    }
+    Entry newer = saveVariant(2);
+    node.start();
+    cluster.runFor(3_000);
+    cluster.start(node, 0);
+
+    SimReader reader = new SimReader(cluster, node);
+    cluster.runUntil(() -> reader.hasWholePack);
+    assertThat(reader.firstVariants).containsEntry("hot", newer.variant());
+  }
+
   @Test
   void tend_buildIsRetired_deletesItsPacks() throws IOException {
     canary.retire();
@@ -179,6 +211,18 @@ class StoredPacksTest {
       canary.publish();
       cluster.runFor(100);
     }
+  }
+
+  private Entry saveVariant(int number) {
+    Chunk code = Chunk.of(new byte[] {(byte) number});
+    Entry entry = Entry.of(new Label(BUILD, "hot", "a", 1, 1), code.hash(), List.of());
+    save(entry, code);
+    return entry;
+  }
+
+  private void save(Entry entry, Chunk code) {
+    canary.sendToAll(new Request.Publish(BUILD, 0, List.of(entry), List.of(code)), answer -> {});
+    cluster.runFor(1_000);
   }
 
   private List<Path> files() {
