@@ -10,7 +10,11 @@ public final class FeedLag {
   /** A little more than the time between two messages to a peer. */
   private static final long REMEMBERED_MS = 300;
 
+  /** So long after slower publishes have last failed to help, the peers are not told. */
+  private static final long UNTOLD_MS = 60_000;
+
   private final LongSupplier clockMs;
+  private volatile long untoldUntilMs = Long.MIN_VALUE;
   private volatile long lateHereUntilMs = Long.MIN_VALUE;
   private volatile long lateThereUntilMs = Long.MIN_VALUE;
 
@@ -30,7 +34,21 @@ public final class FeedLag {
     lateThereUntilMs = clockMs.getAsLong() + REMEMBERED_MS;
   }
 
-  boolean isLateHere() {
+  /**
+   * Notes that publishes have long been slowed. A node that is still late is then slow for another
+   * reason, and must not hold up a sound majority.
+   */
+  public void noteLongSlowdown() {
+    if (isLateHere()) {
+      untoldUntilMs = clockMs.getAsLong() + UNTOLD_MS;
+    }
+  }
+
+  boolean shouldTellPeers() {
+    return isLateHere() && clockMs.getAsLong() >= untoldUntilMs;
+  }
+
+  private boolean isLateHere() {
     return clockMs.getAsLong() < lateHereUntilMs;
   }
 

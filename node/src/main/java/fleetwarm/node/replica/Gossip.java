@@ -70,7 +70,7 @@ final class Gossip {
       if (version != after && ofUses.isDue()) {
         ofUses.tell(new TellUses(uses.since(after)), from -> noteTold(from, incarnation, version));
       }
-      if (lag.isLateHere() && ofLag.isDue()) {
+      if (lag.shouldTellPeers() && ofLag.isDue()) {
         ofLag.tell(new TellLate(), from -> {});
       }
     }

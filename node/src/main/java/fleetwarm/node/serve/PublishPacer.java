@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  *
  * <p>It is a bucket of bytes, which all growth of the store drains. Pulls count too, or the rates
  * of all nodes would add up. The rate falls quickly while any node's feeds are late, and grows
- * slowly while they are not and publishes wait. It never falls below a floor, so a sick node cannot
- * stop saves. Any thread may call it.
+ * slowly while they are not and publishes wait. It never falls below a floor, and a node that a
+ * low rate does not help soon slows only itself. Any thread may call it.
  */
 final class PublishPacer {
   /** About half of what one thread writes of a feed of machine code. */
@@ -36,6 +36,9 @@ final class PublishPacer {
   /** Waiting publishes must leave polls and peers their share of the memory for requests. */
   private static final long MOST_WAITING_BYTES = 24 << 20;
 
+  /** Half of what a seeder that exits waits for the cache. */
+  private static final long LONG_SLOWDOWN_MS = 10_000;
+
   private static final double BURST_S = 0.25;
   private static final double FALL_PER_BEAT = 0.85;
   private static final double GROWTH_PER_BEAT = 1.03;
@@ -51,6 +54,7 @@ final class PublishPacer {
   private double bytesPerS = USUAL_BYTES_PER_S;
   private double creditBytes = BURST_S * USUAL_BYTES_PER_S;
   private long filledAtMs;
+  private long usualAtMs;
   private long waitingBytes;
 
   /** Of the publishes that are admitted and have yet to reach the store. */
@@ -64,6 +68,7 @@ final class PublishPacer {
     this.lag = lag;
     this.clockMs = clockMs;
     filledAtMs = clockMs.getAsLong();
+    usualAtMs = filledAtMs;
   }
 
   /**
@@ -116,6 +121,11 @@ final class PublishPacer {
 
   private synchronized void adjust() {
     smallLeft = SMALL_PER_BEAT;
+    if (bytesPerS >= USUAL_BYTES_PER_S) {
+      usualAtMs = clockMs.getAsLong();
+    } else if (clockMs.getAsLong() - usualAtMs >= LONG_SLOWDOWN_MS) {
+      lag.noteLongSlowdown();
+    }
     if (lag.isLateAnywhere()) {
       bytesPerS = Math.max(LEAST_BYTES_PER_S, bytesPerS * FALL_PER_BEAT);
     } else if (!waiting.isEmpty() || bytesPerS < USUAL_BYTES_PER_S) {

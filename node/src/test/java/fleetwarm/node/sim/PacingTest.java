@@ -55,11 +55,14 @@ class PacingTest {
                 assertThat(follower.arrivedAtMs.get(routine) - atMs).isLessThan(2_000));
   }
 
+  /** At the lowest pace it would take 38 s, and a seeder that exits waits for 20. */
   @Test
-  void burst_whileOneNodesFeedHardlyMoves_isStillSaved() {
+  void burst_whileOneNodesFeedHardlyMoves_isSavedAtThePaceOfTheOthers() {
     cluster.serviceOf(cluster.nodes.get(0)).extraTurnMs = 1_000;
+    long startMs = cluster.world.nowMs();
     sendAllQueues();
 
+    assertThat(cluster.world.nowMs() - startMs).isLessThan(20_000);
     assertThat(follower.arrivedAtMs).hasSizeLessThan(savedAtMs.size() / 2);
   }
 
