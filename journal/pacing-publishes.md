@@ -47,4 +47,4 @@ Pacing cannot help nodes that their followers alone overload, or that get no cor
 
 ## What it costs
 
-Several publishers at once start at 4 MiB/s, and the rate takes 2.3 s to double. A burst of one build takes up to a third longer, and an overload of 50 builds took over twice as long. Instances that exit together with megabytes unsent may give up sooner. One node that is late for another reason, such as links of over 0.3 s or a follower that is far behind, holds the cluster at 2 MiB/s for 10 s. It then stops telling its peers, until it has not been in that state for a minute; [the review](reviews/stored-packs-and-pacing.md) says why. A node of cd585b2e neither tells nor slows.
+Several publishers at once start at 4 MiB/s, and the rate takes 2.3 s to double. A burst of one build takes up to a third longer, and an overload of 50 builds took over twice as long. Some of its CPU time went into packs that were built in the seeders' pauses, which no longer happens. Instances that exit together with megabytes unsent may give up sooner. One node that is late for another reason, such as links of over 0.3 s or a follower that is far behind, holds the cluster at 2 MiB/s for 10 s. It then stops telling its peers, until it has not been in that state for a minute; [the review](reviews/stored-packs-and-pacing.md) says why. A node of cd585b2e neither tells nor slows.

@@ -13,7 +13,11 @@ public final class FeedLag {
   /** So long after slower publishes have last failed to help, the peers are not told. */
   private static final long UNTOLD_MS = 60_000;
 
+  /** A publisher that was refused is back within so long. */
+  private static final long HELD_MS = 2_000;
+
   private final LongSupplier clockMs;
+  private volatile long heldUntilMs = Long.MIN_VALUE;
   private volatile long untoldUntilMs = Long.MIN_VALUE;
   private volatile long lateHereUntilMs = Long.MIN_VALUE;
   private volatile long lateThereUntilMs = Long.MIN_VALUE;
@@ -28,6 +32,19 @@ public final class FeedLag {
     if (nowMs - sinceMs >= LATE_MS) {
       lateHereUntilMs = nowMs + REMEMBERED_MS;
     }
+  }
+
+  /** Notes that a publish has been held back since then. */
+  public void noteHeldPublish(long sinceMs) {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs - sinceMs >= LATE_MS) {
+      heldUntilMs = nowMs + HELD_MS;
+    }
+  }
+
+  /** Whether no feed is late and no publish held back, so a build that gains nothing is quiet. */
+  public boolean isCalm() {
+    return !isLateAnywhere() && clockMs.getAsLong() >= heldUntilMs;
   }
 
   void noteLatePeer() {

@@ -299,7 +299,7 @@ final class Channel {
     if (heartbeat) {
       turn.idle().forEach(Poll::heartbeat);
     }
-    if (wanted && !lag.isLateAnywhere()) {
+    if (wanted && lag.isCalm()) {
       scheduler.keepFresh(now, view, bootedAtMs);
     }
     boolean hasMore = turn.finish();

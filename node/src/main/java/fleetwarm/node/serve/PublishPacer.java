@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  *
  * <p>It is a bucket of bytes, which all growth of the store drains. Pulls count too, or the rates
  * of all nodes would add up. The rate falls quickly while any node's feeds are late, and grows
- * slowly while they are not and publishes wait. It never falls below a floor, and a node that a
- * low rate does not help soon slows only itself. Any thread may call it.
+ * slowly while they are not and publishes wait. It never falls below a floor, and a node that a low
+ * rate does not help soon slows only itself. Any thread may call it.
  */
 final class PublishPacer {
   /** About half of what one thread writes of a feed of machine code. */
@@ -121,6 +121,9 @@ final class PublishPacer {
 
   private synchronized void adjust() {
     smallLeft = SMALL_PER_BEAT;
+    if (!waiting.isEmpty()) {
+      lag.noteHeldPublish(waiting.element().sinceMs);
+    }
     if (bytesPerS >= USUAL_BYTES_PER_S) {
       usualAtMs = clockMs.getAsLong();
     } else if (clockMs.getAsLong() - usualAtMs >= LONG_SLOWDOWN_MS) {

@@ -82,6 +82,18 @@ class PublishPacerTest {
   }
 
   @Test
+  void beat_publishesWaitThoughNoFeedIsLate_isNotCalmUntilTheirSendersAreBack() {
+    submitParcels(20);
+    while (admitted.size() + refused.size() < 20) {
+      beat();
+    }
+    assertThat(lag.isCalm()).isFalse();
+
+    nowMs += 2_000;
+    assertThat(lag.isCalm()).isTrue();
+  }
+
+  @Test
   void beat_feedsAreLateAndThenPrompt_fallsToTheFloorAndComesBack() {
     for (int i = 0; i < 100; i++) {
       lag.noteWait(nowMs - 1_000);
