@@ -18,6 +18,7 @@ By a model that wrote none of either. It ran real nodes on three cores of a mach
 - **Old code first.** New variants followed the stored pack, and an instance keeps the first. Such a pack is now made anew. `StoredPacksTest` fails without that.
 - **One slow node held all at 2 MiB/s.** In `PacingTest`, 80 MB took 35 s, and a seeder that exits waits for 20. A node now stops telling its peers once 10 s of a low pace have not helped it, and the test takes under 20 s. On real nodes with one slow disk, 60 MB took 15 s before and 9 s after, in one run each. To heed only a majority was not built: one busy node with all of a build's followers must slow the others.
 - **Held publishes made a build look quiet,** so its pack was built again in each pause. No channel now builds a pack unasked while publishes are held back. The table has one run each of the journal's `lab herd company`, with no node killed.
+- **Publishes on thin links were refused after 13 s on the wire,** and sent again whole. CI found that: `slow-publishers-displace-each-other` saved 11 of its control's 20. A publish that took 2 s to arrive now waits for nothing, but counts against the pace.
 - **`cluster`** now waits until each of its own nodes says that it listens. That was tried by hand before and after, and has no test.
 
 | | Before | After |

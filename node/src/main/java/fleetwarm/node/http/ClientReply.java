@@ -63,6 +63,11 @@ final class ClientReply implements Reply {
   }
 
   @Override
+  public long uploadMs() {
+    return responder.uploadMs();
+  }
+
+  @Override
   public boolean needsWholeStatus() {
     return incoming.needsWholeStatus();
   }

@@ -61,6 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   private byte[] body = EMPTY;
   private int announced;
   private int received;
+  private long begunNs;
 
   private boolean answering;
   private boolean isInEnvelope;
@@ -145,6 +146,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       head = request;
       announced = (int) length;
       received = 0;
+      begunNs = System.nanoTime();
       deadline.expectBody(announced);
       if (hasShownKey) {
         deadline.followBody(() -> received);
@@ -178,6 +180,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   @Override
   public void noteKey(byte[] frame) {
     hasShownKey = hasShownKey || admission.spare(socket, frame);
+  }
+
+  @Override
+  public long uploadMs() {
+    return (System.nanoTime() - begunNs) / 1_000_000;
   }
 
   @Override

@@ -40,6 +40,9 @@ interface Responder {
 
   boolean isAbandoned();
 
+  /** See {@link fleetwarm.node.serve.Reply#uploadMs}. */
+  long uploadMs();
+
   /** See {@link fleetwarm.node.serve.Reply#countIn}. */
   void countIn(AtomicInteger open);
 

@@ -33,6 +33,9 @@ final class PublishPacer {
   /** A client waits twice as long before it gives up on its own. */
   private static final long LONGEST_WAIT_MS = 1_000;
 
+  /** A publish that took so long to arrive has been paced by its link, and is dear to repeat. */
+  private static final long SLOW_UPLOAD_MS = 2_000;
+
   /** Waiting publishes must leave polls and peers their share of the memory for requests. */
   private static final long MOST_WAITING_BYTES = 24 << 20;
 
@@ -75,12 +78,14 @@ final class PublishPacer {
    * Runs one of the two, now or later. For each that it admits, call {@link #noteStore} with its
    * bytes, and {@link #answered}.
    */
-  void submit(long bytes, Runnable admit, Runnable refuse) {
-    enqueue(new Waiting(bytes, clockMs.getAsLong(), admit, refuse)).run();
+  void submit(long bytes, long uploadMs, Runnable admit, Runnable refuse) {
+    enqueue(new Waiting(bytes, clockMs.getAsLong(), admit, refuse), uploadMs).run();
   }
 
-  private synchronized Runnable enqueue(Waiting publish) {
-    if (publish.bytes <= SMALL_BYTES && smallLeft > 0) {
+  private synchronized Runnable enqueue(Waiting publish, long uploadMs) {
+    if (uploadMs >= SLOW_UPLOAD_MS) {
+      return admit(publish);
+    } else if (publish.bytes <= SMALL_BYTES && smallLeft > 0) {
       smallLeft--;
       return admit(publish);
     } else if (waitingBytes + publish.bytes > MOST_WAITING_BYTES) {

@@ -22,6 +22,11 @@ public interface Reply {
     return true;
   }
 
+  /** How long the request took to arrive. Ask as it is handed over, on that thread. */
+  default long uploadMs() {
+    return 0;
+  }
+
   /** Whether the client has a key that cannot publish. */
   boolean isReader();
 

@@ -361,6 +361,7 @@ public final class Service {
     Consumer<Answer> paced = then.andThen(answer -> pacer.answered());
     pacer.submit(
         bytes,
+        reply.uploadMs(),
         () -> store(publish, reply.scope(), bytes, paced),
         () -> then.accept(new Refused(Reason.BUSY, "publishes come faster than feeds are sent")));
   }

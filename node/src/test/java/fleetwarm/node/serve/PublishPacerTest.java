@@ -12,6 +12,7 @@ class PublishPacerTest {
   private static final int PARCEL_BYTES = 1 << 20;
 
   private long nowMs;
+  private long uploadMs;
   private long storedBytes;
   private final FeedLag lag = new FeedLag(() -> nowMs);
   private final PublishPacer pacer = new PublishPacer(lag, () -> nowMs);
@@ -67,6 +68,14 @@ class PublishPacerTest {
     submit("small", 100);
 
     assertThat(admitted).containsExactly("small");
+  }
+
+  @Test
+  void submit_crowdOnThinLinks_refusesNone() {
+    uploadMs = 7_000;
+    submitParcels(40);
+
+    assertThat(admitted).hasSize(40);
   }
 
   @Test
@@ -130,7 +139,7 @@ class PublishPacerTest {
           storedBytes += bytes;
           pacer.noteStore(storedBytes, bytes);
         };
-    pacer.submit(bytes, store, () -> refused.add(name));
+    pacer.submit(bytes, uploadMs, store, () -> refused.add(name));
   }
 
   private void beat() {
