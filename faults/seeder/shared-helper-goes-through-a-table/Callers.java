@@ -1,4 +1,5 @@
 import java.io.InputStream;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -31,12 +32,26 @@ public class Callers {
     }
   }
 
+  /** No code that has inlined its method can be shared, as the handle is private. */
+  static class Secretive implements Shape {
+    static final MethodHandle SIDES = MethodHandles.constant(int.class, Integer.getInteger("n", 9));
+
+    public int sides() {
+      try {
+        return (int) SIDES.invokeExact();
+      } catch (Throwable e) {
+        return -2;
+      }
+    }
+  }
+
   static Shape[] others = {
     () -> 5, () -> 6, () -> 7, () -> 8, () -> 9, () -> 10, () -> 11, () -> 12, () -> 13
   };
   static Shape triangle = new Triangle();
   static Shape square = new Square();
   static Shape lost = new Lost();
+  static Shape secretive = new Secretive();
   static Shape nameless;
   static Shape passing;
   static long sum;
@@ -61,6 +76,10 @@ public class Callers {
     return 4 + sides(shape);
   }
 
+  static int ofSecretive(Shape shape) {
+    return 5 + sides(shape);
+  }
+
   static int ofLost(Shape shape) {
     try {
       return sides(shape);
@@ -70,7 +89,7 @@ public class Callers {
   }
 
   static void round() {
-    sum += ofLost(lost);
+    sum += ofLost(lost) + ofSecretive(secretive);
     for (Shape other : others) sum += sides(other);
     sum += ofTriangle(triangle) + ofSquare(square) + ofNameless(nameless) + ofPassing(passing);
   }

@@ -10,15 +10,15 @@ seed -XX:Tier3LoadFeedback=100000 -XX:TieredCompileTaskTimeout=1000000 \
 # inlined CALLER: the classes whose method is in the caller's entry.
 inlined() {
   if has_entry "Callers.$1"; then
-    echo "$1: $(grep -oE '(Triangle|Square|Passing|Lost)[^ ]*\.sides' entry.txt | sort -u | xargs)"
+    echo "$1: $(grep -oE '(Triangle|Square|Passing|Lost|Secretive)[^ ]*\.sides' entry.txt | sort -u | xargs)"
   else
     echo "$1 has no entry"
   fi
 }
-printf '%s\n' 'the passing class is unloaded' 'ofTriangle: Triangle.sides' 'ofSquare: Square.sides' 'ofNameless: ' 'ofPassing: Square.sides' 'ofLost: ' >expected
+printf '%s\n' 'the passing class is unloaded' 'ofTriangle: Triangle.sides' 'ofSquare: Square.sides' 'ofNameless: ' 'ofPassing: Square.sides' 'ofLost: ' 'ofSecretive: ' >expected
 {
   grep 'passing class' seeder.out
-  for caller in ofTriangle ofSquare ofNameless ofPassing ofLost; do inlined $caller; done
+  for caller in ofTriangle ofSquare ofNameless ofPassing ofLost ofSecretive; do inlined $caller; done
 } >got
 compare "what the seeder has inlined"
 

@@ -48,6 +48,12 @@ public final class Contexts {
     return contexts != null && contexts.guesses.withhold(VmClass.addressOf(type), compileId);
   }
 
+  /** Has a method's later compiles go without guesses. Tells whether this one may have had any. */
+  public static boolean withhold(VmMethod method, int compileId) {
+    Contexts contexts = installed;
+    return contexts != null && contexts.guesses.withhold(method.address, compileId);
+  }
+
   /** Parents come before their children. */
   public static List<Context> all() {
     Contexts contexts = installed;

@@ -30,18 +30,19 @@ final class Guesses {
   /** A class needs one call in so many. */
   private static final int RARE = 14;
 
-  private static final int CLASS_BITS = 15;
+  private static final int USE_BITS = 15;
   private static final int WITHHELD = 4;
 
   /**
-   * By the hash of a class: the highest number of a compile that has been shown it, and whether it
-   * is withheld. A class that shares its hash with a withheld one only gets no test.
+   * By the hash of a class that is guessed, or of a method that is compiled with guesses: the
+   * highest number of such a compile, and whether it is withheld. One that shares its hash with a
+   * withheld one only goes without tests.
    */
-  private final long classes = ContextTree.untouched((long) Long.BYTES << CLASS_BITS);
+  private final long uses = ContextTree.untouched((long) Long.BYTES << USE_BITS);
 
   private final ContextTree tree;
   private final long guessed = Raw.allocate(Integer.BYTES);
-  private final long placeOfClass = placing();
+  private final long placeOfUse = placing();
 
   /** {@code (C2's state, result)}: fills the result in, and tells whether it has any class. */
   final long pick;
@@ -56,16 +57,16 @@ final class Guesses {
     return Raw.UNSAFE.getIntVolatile(null, guessed);
   }
 
-  /** Shows C2 a class no more. Tells whether this may be how it came into a compile. */
-  boolean withhold(long klass, int compileId) {
-    long place = Native.call(placeOfClass, klass, 0, 0);
+  /** Ends the guesses of a class, or in a method. Tells whether a compile may have had any. */
+  boolean withhold(long subject, int compileId) {
+    long place = Native.call(placeOfUse, subject, 0, 0);
     Raw.UNSAFE.putIntVolatile(null, place + WITHHELD, 1);
     return Raw.UNSAFE.getIntVolatile(null, place) >= compileId;
   }
 
   private long placing() {
     Procedure p = new Procedure();
-    p.give(p.add(p.shift(ContextTree.hash(p, p.argument(0), CLASS_BITS), 3), classes));
+    p.give(p.add(p.shift(ContextTree.hash(p, p.argument(0), USE_BITS), 3), uses));
     return p.finish();
   }
 
@@ -81,6 +82,9 @@ final class Guesses {
     p.call(Native.function("memset"), result, Word.ZERO, Word.of(BYTES));
     p.store(result, CALLS, calls);
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word environment = p.load(thread, Unpublished.COMPILER_THREAD_ENV);
+    Word task = p.load(environment, Unpublished.ENV_TASK);
+    use(p, p.load(task, VmTables.offset("CompileTask::_method")), task, none);
     Word next = p.add(result, FIRST_ROW);
 
     VmProcedure.enterVm(p, thread);
@@ -91,7 +95,13 @@ final class Guesses {
     p.store(row, ContextTree.COUNT, Word.ZERO);
     p.jumpIf(calls, Test.NOT_BELOW, p.multiply(count, Word.of(RARE)), done);
     // Not from the copy: the collector may have run since that was made.
-    p.store(next, 0, viewOf(p, p.load(p.add(node, p.subtract(row, counts)), 0), thread, again));
+    Word klass = p.load(p.add(node, p.subtract(row, counts)), 0);
+    p.jumpIfZero(klass, again);
+    // ZGC knows a class to be dead a while before it is taken out of the tree.
+    p.jumpIfZero(ContextTree.isAlive(p, klass), again);
+    use(p, klass, task, again);
+    long viewOf = Libjvm.symbol(Unexported.CI_OBJECT_FACTORY_GET_METADATA);
+    p.store(next, 0, p.call(viewOf, p.load(environment, Unpublished.ENV_FACTORY), klass));
     p.store(next, ContextTree.COUNT, count);
     p.set(next, p.add(next, ContextTree.ROW));
     p.jump(again);
@@ -145,15 +155,11 @@ final class Guesses {
     return strongest;
   }
 
-  /** In the VM's state. ZGC knows a class to be dead a while before it is taken out of the tree. */
-  private Word viewOf(Procedure p, Word klass, Word thread, Label none) {
+  /** Notes that a compile uses a class or a method, unless that is withheld. */
+  private void use(Procedure p, Word subject, Word task, Label withheld) {
     Label noted = p.label();
-    p.jumpIfZero(klass, none);
-    p.jumpIfZero(ContextTree.isAlive(p, klass), none);
-    Word place = p.call(placeOfClass, klass);
-    p.jumpUnlessZero(p.load(place, WITHHELD, 4), none);
-    Word environment = p.load(thread, Unpublished.COMPILER_THREAD_ENV);
-    Word task = p.load(environment, Unpublished.ENV_TASK);
+    Word place = p.call(placeOfUse, subject);
+    p.jumpUnlessZero(p.load(place, WITHHELD, 4), withheld);
     Word id = p.load(task, VmTables.offset("CompileTask::_compile_id"), 4);
     Label raise = p.here();
     Word highest = p.load(place, 0, 4);
@@ -161,7 +167,5 @@ final class Guesses {
     p.exchange(place, 0, highest, id);
     p.jump(raise);
     p.mark(noted);
-    Word factory = p.load(environment, Unpublished.ENV_FACTORY);
-    return p.call(Libjvm.symbol(Unexported.CI_OBJECT_FACTORY_GET_METADATA), factory, klass);
   }
 }

@@ -4,6 +4,7 @@ import fleetwarm.hotspot.capture.Cuts;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
+import fleetwarm.hotspot.contexts.Contexts;
 import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.heritage.ProfileWriter;
 import fleetwarm.hotspot.install.OwnCode;
@@ -372,6 +373,14 @@ final class CompileReader implements Runnable {
       NanChecks.tryVectorsIn(method);
     } catch (Refusal refusal) {
       boolean triesAgain = refusal.mended && plan.tryAgain(id, compilation.id());
+      // What a guess has inlined may be the cause. A method comes here once, so that costs no try.
+      if (!triesAgain
+          && !compilation.isForLoop()
+          && session.capturer.routineOf(method) != null
+          && Contexts.withhold(method, compilation.id())) {
+        plan.replace(id, compilation.id());
+        triesAgain = true;
+      }
       if (!triesAgain && refusal.reason == Refusal.Reason.RECURSION) {
         leaveToC1(method);
       }
