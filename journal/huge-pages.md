@@ -36,7 +36,7 @@ A test program allocated 200 MB a second at a fixed rate for its first 8 s, with
 | 4,000 threads, 200 frames deep | 377, 356; 366, 357 | 448, 440; 464, 456 | 24, 22; 25, 22 | 20, 19; 173, 51 |
 | 300 arrays of 540 KB | 394, 394; 546, 546 | 529, 530; 536, 536 | 2.7, 24; 25, 111 | 0.9, 3.2; 11, 29 |
 
-- **Memory.** Stacks get no huge pages. But G1 gives a large array whole regions, and their unused ends become resident. So the limit must hold the whole heap, with room to spare: 384 MB and a 16th of the heap. That first rule [was not enough](reviews/archives-and-huge-pages.md#found), so the limit must now also hold the direct buffers, and what others under it hold.
+- **Memory.** Stacks get no huge pages. But G1 gives a large array whole regions, and their unused ends become resident. We first gave the flag where the limit held the whole heap, with 384 MB and a 16th of the heap to spare. That [killed pods](reviews/archives-and-huge-pages.md#found) that fit under plain `java`. Counting the direct buffers and the group's other processes saved those, but of eight JVMs that started under one limit at once, three were still killed. No rule at the launch can know what a service will take, so **under a limit there is no flag,** and `doctor` advises. That leaves the gain to the user in most pods.
 - **The first touch** of a huge page took about 5 ms, and the p99 shows it until the heap has been used once. The likely cause is this machine's host, which takes free memory back: with pages that had just held files, huge ones had the better p99. With the serial collector and 4,000 threads, the program was near its limit, and those waits piled up. We accept this cost, since a start's own p99 is far higher.
 - **A fragmented host** was not tried, as it would have disturbed the machine's other work. With the kernel's default `defrag`, a thread there waits while the kernel compacts. So the launcher asks `/proc/buddyinfo` whether the heap's worth is free in whole huge pages. That keeps the gain from many hosts that are full of cached files, and `doctor` says so. JVMs that start together count the same pages.
 - **What a service can tell.** On JDK 25 and 21, `maxMemory()` stayed the same with G1 and the serial collector. With the parallel one, `-Xmx20m` gave 18.9 MB in place of 20.4, and Shenandoah's changed too. With ZGC, JDK 25 wrote a warning on standard output. Those three get no flag.

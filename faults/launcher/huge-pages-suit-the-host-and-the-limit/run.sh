@@ -14,8 +14,7 @@ usual_host() {
   echo 'Node 0, zone   Normal 9 9 9 9 9 9 9 9 9 512 256' >buddyinfo
   echo '0::/pod/app' >cgroup
   echo max >group/pod/app/memory.max
-  echo $((1 << 30)) >group/pod/memory.max
-  printf 'anon %d\nfile %d\n' $((1 << 20)) $((900 << 20)) >group/pod/memory.stat
+  echo max >group/pod/memory.max
 }
 
 # The JVM would need more of the group's files, so it sees no mounts.
@@ -39,7 +38,7 @@ gets() {
 build() { grep -o '"fingerprint": "[0-9a-f]*"' stats.json; }
 
 usual_host
-gets huge 'a quarter of a limit of 1 GiB' -XX:+UseG1GC -Xmx256m
+gets huge 'a small heap, and no limit' -XX:+UseG1GC -Xmx256m
 build >with
 gets 'small, as given' 'its own option' -XX:+UseG1GC -Xmx256m -XX:-UseTransparentHugePages
 build >without
@@ -49,23 +48,26 @@ export JAVA_TOOL_OPTIONS=-XX:-UseTransparentHugePages
 gets 'small, as given' 'its own option, which the JVM reads before ours' -Xmx256m
 unset JAVA_TOOL_OPTIONS
 
+never_waits() { echo 'always [defer] defer+madvise madvise never' >$thp/defrag; }
+never_waits
 gets huge 'the usual heap' -XX:+UseSerialGC
-few_buffers=-XX:MaxDirectMemorySize=10m
-gets small 'a heap near the limit' -Xmx700m $few_buffers
-gets small 'a share near the limit' -XX:MaxRAMPercentage=70 $few_buffers
-gets huge 'half of the limit, with few direct buffers' -Xmx512m $few_buffers
-gets small 'half of the limit, with as much for direct buffers' -Xmx512m
-gets small 'more for direct buffers than for the heap' -Xmx256m -XX:MaxDirectMemorySize=600m
-echo "anon $((300 << 20))" >group/pod/memory.stat
-gets small 'a limit that others have used' -Xmx256m
-gets 'huge, as given' 'its own option near the limit' -Xmx700m -XX:+UseTransparentHugePages
-echo '4:cpu,memory:/old' >cgroup
-echo $((700 << 20)) >group/memory/old/memory.limit_in_bytes
-gets small 'a limit of the first version' -Xmx256m
+never_waits
+gets huge 'half of the host, with few direct buffers' -XX:+UseSerialGC -XX:MaxRAMPercentage=50 -XX:MaxDirectMemorySize=10m
+never_waits
+gets small 'half of the host, with as much for direct buffers' -XX:+UseSerialGC -XX:MaxRAMPercentage=50
+gets small 'more for direct buffers than the host has' -Xmx256m -XX:MaxDirectMemorySize=100000g
+echo $((1 << 30)) >group/pod/app/memory.max
+gets small 'a limit' -Xmx64m
+echo $((1 << 30)) >group/pod/memory.max
+gets small 'a limit above its group' -Xmx64m
+echo $((1 << 30)) >group/pod/memory.max
+gets 'huge, as given' 'its own option under a limit' -Xmx700m -XX:+UseTransparentHugePages
 echo '4:cpu,memory:/old' >cgroup
 echo $((1 << 30)) >group/memory/old/memory.limit_in_bytes
-printf 'rss 0\ntotal_rss %d\n' $((300 << 20)) >group/memory/old/memory.stat
-gets small 'one of those that others have used' -Xmx256m
+gets small 'a limit of the first version' -Xmx64m
+echo '4:cpu,memory:/old' >cgroup
+echo 9223372036854771712 >group/memory/old/memory.limit_in_bytes
+gets huge "that version's number for none" -Xmx256m
 gets small 'the parallel collector' -XX:+UseParallelGC -Xmx256m
 is_jdk_21 || gets small 'ZGC' -XX:+UseZGC -Xmx256m
 
@@ -75,7 +77,7 @@ fragment() { echo 'Node 0, zone   Normal 900000 9000 9000 9000 9000 9000 900 900
 fragment
 gets small 'a fragmented host' -Xmx256m
 fragment
-echo 'always [defer] defer+madvise madvise never' >$thp/defrag
+never_waits
 gets huge 'a fragmented host that lets no thread wait' -Xmx256m
 
 fragment

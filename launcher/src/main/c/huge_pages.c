@@ -3,7 +3,7 @@
 #include "files.h"
 #include "memory.h"
 
-// A limit must leave so much beside the heap, its collector's tables, which take a 16th of it, and
+// The host must have so much beside the heap, its collector's tables, which take a 16th of it, and
 // the direct buffers. A Spring Boot service uses about two thirds of that.
 enum { BESIDE_HEAP = 384 << 20, HEAP_FOR_EACH_BYTE_OF_TABLES = 16 };
 
@@ -35,14 +35,15 @@ static double largest_need(const JvmOptions *jvm, double heap) {
 }
 
 const char *risk_of_huge_pages(const JvmOptions *jvm) {
-  Memory memory = memory_for_process();
-  double heap = largest_heap(jvm, memory.limit);
+  double heap = largest_heap(jvm, machines_memory());
   if (jvm->has_parallel_gc) {
     return "the parallel collector would round the sizes of its spaces to them";
   } else if (jvm->sizes_code_heaps) {
     return "the JVM would round the given sizes of its code heaps to them";
-  } else if (largest_need(jvm, heap) > memory.left) {
-    return "they take more memory, and the limit leaves little beside the heap and direct buffers";
+  } else if (has_memory_limit()) {
+    return "they can make all of the heap resident, and so take the service past its memory limit";
+  } else if (largest_need(jvm, heap) > machines_memory()) {
+    return "they take more memory, and the host has little beside the heap and direct buffers";
   } else if (!MATCHES(kernels_choice("defrag"), "defer", "never") && free_in_huge_pages() < heap) {
     return "this host has too few of them free, so threads would wait while it makes more";
   }

@@ -9,42 +9,27 @@
 // A block of order N has 2 to the N small pages.
 enum { PAGE = 4096, HUGE_ORDER = 9 };
 
-// What the processes of a group hold that the kernel cannot drop. "row" starts that line.
-static double held_in(const char *folder, const char *row) {
-  const char *rows = format("\n%s", read_file(format("%s/memory.stat", folder), NULL));
-  const char *line = strstr(rows, format("\n%s ", row));
-  return line ? strtod(after(line, ' '), NULL) : 0;
-}
+double machines_memory(void) { return (double)sysconf(_SC_PHYS_PAGES) * PAGE; }
 
-// Applies the limits of a group and of those above it. A file with no number sets none.
-static void narrow(Memory *memory, double machine, const char *root, const char *group,
-                   const char *file, const char *row) {
+// Looks at a group and at those above it. A file with no number sets no limit.
+static bool limits(const char *root, const char *group, const char *file) {
   for (;; group = folder_of(group)) {
-    const char *folder = format("%s%s", root, group);
-    double limit = strtod(read_file(format("%s/%s", folder, file), NULL), NULL);
-    if (limit > 0 && limit < machine) {
-      double left = limit - held_in(folder, row);
-      if (limit < memory->limit) memory->limit = limit;
-      if (left < memory->left) memory->left = left;
-    }
-    if (*group != '/') return;
+    double limit = strtod(read_file(format("%s%s/%s", root, group, file), NULL), NULL);
+    if (limit > 0 && limit < machines_memory()) return true;
+    if (*group != '/') return false;
   }
 }
 
-Memory memory_for_process(void) {
-  double machine = (double)sysconf(_SC_PHYS_PAGES) * PAGE;
-  Memory memory = {.limit = machine, .left = machine};
+bool has_memory_limit(void) {
   List lines = split(read_file("/proc/self/cgroup", NULL), '\n');
   for (size_t i = 0; i < lines.count; i++) {
     const char *rest = after(lines.items[i], ':'), *group = after(rest, ':');
-    if (*rest == ':') {
-      narrow(&memory, machine, "/sys/fs/cgroup", group, "memory.max", "anon");
-    } else if (MATCHES(format(",%s,", before(rest, ':')), "*,memory,*")) {
-      narrow(&memory, machine, "/sys/fs/cgroup/memory", group, "memory.limit_in_bytes",
-             "total_rss");
-    }
+    if (*rest == ':' && limits("/sys/fs/cgroup", group, "memory.max")) return true;
+    if (MATCHES(format(",%s,", before(rest, ':')), "*,memory,*") &&
+        limits("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"))
+      return true;
   }
-  return memory;
+  return false;
 }
 
 double free_in_huge_pages(void) {

@@ -1,16 +1,13 @@
 // How much memory the system has for this process, in bytes.
 #pragma once
 
-typedef struct {
-  // The least of the machine's memory and the limits of the process's control groups.
-  double limit;
+#include <stdbool.h>
 
-  // The least that any of those limits leaves beside what its group's processes hold now.
-  double left;
-} Memory;
+double machines_memory(void);
 
-// MemoryLimit reads the same files once the JVM runs.
-Memory memory_for_process(void);
+// Whether a control group holds the process to less than that. MemoryLimit reads the same files
+// once the JVM runs.
+bool has_memory_limit(void);
 
 // The free memory that lies in whole huge pages, so that the kernel need not compact to give one.
 double free_in_huge_pages(void);
