@@ -20,7 +20,22 @@ Dropping all code at once, as a revocation does, is a cold start under full load
 One pass is not enough. Half of a poor seeder's loss is in the instance's own code, which C2 made while the callees were shared, had no profile and could not be inlined. The same befalls a caller that is moved before its callees.
 Going straight to C2 in the second pass is as good, but would be a second mechanism, and wrong for code that has no profile yet. [The patch](patches/variants-of-a-full-hand-over.patch) has all three.
 
-The first pass goes in the order of the pack, which is the seeder's hottest first. It ignores cycles of calls, as they would keep much of a service shared. So only [the wait of a deep thread](handing-over.md#a-rare-descent) and the sampler's test for deep stacks guard a recursion.
+The first pass goes in the order of the pack, which is the seeder's hottest first.
+
+### What must stay
+
+The runs above ignored cycles of calls, and relied on [the wait of a deep thread](handing-over.md#a-rare-descent). But that comes after 1,024 levels. A reviewing model's ring of 61 methods overflowed after the hand-over, at 3,000 levels that hot plain `java` serves
+(`faults/stack/full-hand-over-changes-answers`). Each pass now begins with a `CallGraph` of all methods in C2's code, and leaves those alone of which more than six reach each other.
+
+| Option | Payments' 6,400 pieces of code | Verdict |
+| --- | --- | --- |
+| Have C1's code report sooner | | Not built. C2 would then have no mature profile, and so not inline the cycle. |
+| Count a call with over four targets only where C2 has inlined it | At least 166 stay | Built, and dropped. It misses a cycle through such a call. |
+| **Count every target that the bytecode allows** | About 1,700 stay | Chosen, as a wrong answer is worse than slow code. |
+
+**The table of speeds is from before this rule, and has not been measured again.** What stays includes hot methods such as `Objects.equals`, which then have no profile for their callers' sake. So a hand-over may now gain less, or nothing. A cycle through a method handle or reflection is not seen.
+
+The same case found that a hand-over gives C1's code to a method that has run 20 times, with `Unsafe` inlined. That went on after a fault in a mapped file, where plain `java` interprets it and throws at once. The first mapping now discards such code.
 
 ## The pace
 
@@ -30,7 +45,7 @@ HotSpot counts the compilers' time by the wall clock, so on one busy core they g
 With 5,000 requests a second on two cores, the p99 of 10 s was 8 to 13 ms before, with a median of 10. In the 23 such spans of the hand-over its median was 13 ms, and the worst was 22. The collector was the serial one.
 
 **On one core it misses the aim of twice the steady p99.** With the same load, which took 0.6 of the core, the p99 was 10 to 46 ms before. During the hand-over its median was about 40 ms, but it was 149 ms at the beginning, and 549 and 576 ms in two of 23 spans.
-Our guess is a long compile that takes half of the core. A lower priority for C2's thread cannot be taken back, and does nothing under a quota.
+Our guess is a long compile that takes half of the core. A later run on an overloaded machine fits that: C2 took up to 236 ms of CPU time at a stretch beside the service, while all safepoints together took at most 20 ms in a quarter of a second, and were collections. A lower priority for C2's thread cannot be taken back, and does nothing under a quota.
 
 **A light instance takes long.** Payments needs 130 to 240 CPU seconds, which is over 20 minutes below a fifth of a core.
 

@@ -8,7 +8,7 @@ echo 'Premain-Class: Builder' >manifest
 "$bin/jar" cfm builder.jar manifest -C classes .
 "$launcher" keygen --reader reader.key >keygen.out 2>&1 || broken "$(cat keygen.out)"
 # Unlike -javaagent, this has the JVM start no more classes than it does for an agent that is attached later.
-jvm="$jvm -agentlib:instrument=builder.jar -Xlog:class+init,class+load:file=classes.log:tid:filecount=0 -cp builder.jar"
+jvm="$jvm -agentlib:instrument=builder.jar -Xlog:class+init,class+load,os+thread:file=classes.log:tid:filecount=0 -cp builder.jar"
 method=Builder.tally
 : >expected
 

@@ -6,7 +6,7 @@
 compile classes "$here/Quiet.java"
 echo 'Premain-Class: Quiet' >manifest
 "$bin/jar" cfm quiet.jar manifest -C classes .
-jvm="$jvm -agentlib:instrument=quiet.jar -Xlog:class+init,class+load:file=classes.log:tid:filecount=0 -cp quiet.jar"
+jvm="$jvm -agentlib:instrument=quiet.jar -Xlog:class+init,class+load,os+thread:file=classes.log:tid:filecount=0 -cp quiet.jar"
 # What takes days with the usual thresholds then comes at once.
 jvm="$jvm -XX:CompileThresholdScaling=0.002"
 : >expected

@@ -7,7 +7,7 @@ export_misc=--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED
 compile classes "$export_misc" "$here/Raced.java"
 echo 'Premain-Class: Raced' >manifest
 "$bin/jar" cfm raced.jar manifest -C classes .
-jvm="$jvm $export_misc -agentlib:instrument=raced.jar -Xlog:class+init,class+load:file=classes.log:tid:filecount=0 -cp raced.jar"
+jvm="$jvm $export_misc -agentlib:instrument=raced.jar -Xlog:class+init,class+load,os+thread:file=classes.log:tid:filecount=0 -cp raced.jar"
 method=Raced.tally
 
 # The node is paused until the maps are marked, so that the agent has most of its work before it.

@@ -6,7 +6,7 @@
 compile classes "$here/Patched.java"
 echo 'Premain-Class: Patched' >manifest
 "$bin/jar" cfm patched.jar manifest -C classes .
-jvm="$jvm -agentlib:instrument=patched.jar -Xlog:class+init,class+load:file=classes.log:tid:filecount=0 -cp patched.jar"
+jvm="$jvm -agentlib:instrument=patched.jar -Xlog:class+init,class+load,os+thread:file=classes.log:tid:filecount=0 -cp patched.jar"
 : >expected
 
 census() {

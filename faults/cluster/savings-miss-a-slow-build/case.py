@@ -68,8 +68,13 @@ def stage_is(stage):
 
 
 def running_shared():
-    page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{gauges}/metrics").read()
-    return float(re.search(rb"(?m)^\w+running_shared\S* (\S+)", page)[1])
+    """None until the instance serves its page and has first counted its code."""
+    try:
+        page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{gauges}/metrics").read()
+    except OSError:
+        return None
+    line = re.search(rb"(?m)^\w+running_shared\S* (\S+)", page)
+    return float(line[1]) if line else None
 
 
 def is_slow(node):
@@ -116,7 +121,7 @@ f.expect(
     "and hears of all, also of one that only counts its requests",
     until(lambda: [metric(2, "measured_instances", group) for group in ("warm", "control")] == [8, 7], 600, 1),
 )
-f.expect("status counts the controls", "7  a control" in r.run("status")[1])
+f.expect("status counts the controls", until(lambda: "7  a control" in r.run("status")[1], 600, 1))
 f.expect("the repair begins", until(lambda: stage_is("slow"), 600, 1))
 f.expect("a warm instance is told", until(lambda: "hands it over" in r.log(WARM[0]), 600, 1))
 for name in [*WARM[1:], "counted"]:
@@ -127,7 +132,7 @@ for name in CONTROLS:
         f"{name} is a control with no shared code", (statistics["control"], statistics["running_shared"]) == (1, 0)
     )
 f.start("again", "--auto-seed", "--name", "mart-1", jvm=("-Dcost=4000000",))
-f.expect("the warm one hands its code over", until(lambda: running_shared() < METHODS / 2, 600, 1))
+f.expect("the warm one hands its code over", until(lambda: running_shared() in range(METHODS // 2), 600, 1))
 f.expect("and did not just lose it", f.stop(WARM[0])["handed_over"] >= METHODS / 2)
 f.expect("the next start seeds again", f.is_done("again") and until(lambda: stage_is("reseeded"), 600, 1))
 f.stop("again")

@@ -6,7 +6,7 @@ import java.util.Locale;
  * How far the repair of a build has come. It is stored as a {@link Note} whose number only grows,
  * so the highest that a node or an operator has written counts.
  *
- * @param generation how often an operator's request to seed again has been met
+ * @param generation how many of an operator's requests to seed again have ended
  * @param sinceS when the stage began, in seconds of the epoch
  */
 public record Repair(int generation, Stage stage, long sinceS) {
@@ -53,8 +53,7 @@ public record Repair(int generation, Stage stage, long sinceS) {
 
   /** The state that follows this one. Whatever follows an operator's request is a new beginning. */
   public Repair then(Stage next, long nowS) {
-    boolean beginsAnew = stage == Stage.RESEED_ASKED && next != Stage.RESEED_ASKED;
-    return new Repair(generation + (beginsAnew ? 1 : 0), next, nowS);
+    return new Repair(generation + (stage == Stage.RESEED_ASKED ? 1 : 0), next, nowS);
   }
 
   /** Numbers the latest call to seed the build again, which may have been met. 0 for none. */

@@ -139,9 +139,17 @@ final class Transfer {
     return move(group, membersOf(group, vm));
   }
 
-  /** Moves code if it is still in use, whether it is shared or not. Returns its estimated cost. */
-  long moveAlone(int compileId, Vm vm) {
-    List<VmMethod> members = membersOf(List.of(compileId), vm);
+  /**
+   * Moves code if it is still in use, whether it is shared or not, but no method of a long cycle.
+   * Returns its estimated cost.
+   */
+  long moveAlone(int compileId, CallGraph calls, Vm vm) {
+    List<VmMethod> members = new ArrayList<>();
+    for (VmMethod method : membersOf(List.of(compileId), vm)) {
+      if (calls.cycleOf(method.id()) <= LONGEST_CYCLE) {
+        members.add(method);
+      }
+    }
     if (members.isEmpty() || shared.optimizedCodeOf(members.getFirst().id()) != compileId) {
       return 0;
     }
@@ -217,7 +225,7 @@ final class Transfer {
     VmCompilers.compile(method, WITH_PROFILE);
   }
 
-  private List<VmMethod> membersOf(List<Integer> group, Vm vm) {
+  List<VmMethod> membersOf(List<Integer> group, Vm vm) {
     List<VmMethod> members = new ArrayList<>();
     LongMap<Boolean> known = new LongMap<>();
     for (int compileId : group) {

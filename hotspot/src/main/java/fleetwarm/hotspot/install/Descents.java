@@ -29,7 +29,7 @@ import fleetwarm.hotspot.vm.VmProcedure;
 public final class Descents {
   // Spare bits among a method's flags, below those of a seeder's marks.
   private static final int WAS_SHARED = 1 << 27;
-  private static final int HANDED_OVER = 1 << 26;
+  static final int HANDED_OVER = 1 << 26;
   private static final int HAD_LARGE_FRAME = 1 << 25;
 
   /** A thread is deep in its stack if it uses more than one part in 2 to this power. */

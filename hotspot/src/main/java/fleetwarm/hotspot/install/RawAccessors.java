@@ -29,13 +29,23 @@ public final class RawAccessors {
         && (method.holder.isCalled(UNSAFE) || method.holder.isCalled(SCOPED_ACCESS));
   }
 
-  /** Assembles a function for a thread in the VM, which discards the JVM's own code for them. */
+  /**
+   * Assembles a function for a thread in the VM, which discards the JVM's own code for them. So it
+   * does C1's code from a hand-over, which may have inlined them into a method that is cold.
+   */
   public static long discarder() {
     Procedure p = new Procedure();
     Label no = p.label();
-    Word code = p.argument(0);
-    p.jumpIfZero(p.load(code, Header.LEVEL, 1), no); // It calls a native method.
-    jumpUnlessIsOne(p, p.load(code, Header.METHOD), no);
+    Label yes = p.label();
+    Label byName = p.label();
+    Word level = p.load(p.argument(0), Header.LEVEL, 1);
+    p.jumpIfZero(level, no); // It calls a native method.
+    Word method = p.load(p.argument(0), Header.METHOD);
+    p.jumpIf(level, Test.EQUAL, Word.of(Header.TOP_LEVEL), byName);
+    p.jumpUnlessZero(p.and(p.load(method, VmMethod.FLAGS, 4), Descents.HANDED_OVER), yes);
+    p.mark(byName);
+    jumpUnlessIsOne(p, method, no);
+    p.mark(yes);
     p.give(Word.ONE);
     p.mark(no);
     p.give(Word.ZERO);

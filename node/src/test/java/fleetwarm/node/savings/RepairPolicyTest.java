@@ -121,6 +121,13 @@ class RepairPolicyTest {
   }
 
   @Test
+  void operatorsRequest_thatNoStartMeets_isOutrankedByTheNext() {
+    Repair first = stored.then(Stage.RESEED_ASKED, nowMs / 1_000);
+    Repair second = Repair.of(first.then(Stage.RESEED_ASKED, nowMs / 1_000).note().number());
+    assertThat(second.request()).isGreaterThan(first.request());
+  }
+
+  @Test
   void restartedNode_goesOnFromTheStoredState() {
     look(2, this::slow);
     seed();
