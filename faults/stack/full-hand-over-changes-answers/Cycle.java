@@ -67,7 +67,8 @@ public class Cycle {
     Path path = Files.write(Path.of("pages"), new byte[16384]);
     FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
     ByteBuffer page = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size());
-    long at = unsafe.getLong(page, unsafe.objectFieldOffset(Buffer.class.getDeclaredField("address")));
+    long at =
+        unsafe.getLong(page, unsafe.objectFieldOffset(Buffer.class.getDeclaredField("address")));
     file.truncate(0);
     steps = 0;
     try {
@@ -75,7 +76,8 @@ public class Cycle {
       Thread.yield();
       System.out.println("the read went well");
     } catch (InternalError fileIsShorter) {
-      System.out.println("the read failed after " + steps + " steps of " + page.capacity() + " bytes");
+      System.out.println(
+          "the read failed after " + steps + " steps of " + page.capacity() + " bytes");
     }
   }
 }
