@@ -3,9 +3,11 @@
 # shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
+# Each method is too long for C1 to inline, and comes to nothing in C2.
+padding=$(seq -f 'left += %g;' -8 8 | tr '\n' ' ')
 {
   echo 'class Ring {'
-  for i in $(seq 0 58); do echo "static int step$i(int left) { return step$((i + 1))(left); }"; done
+  for i in $(seq 0 58); do echo "static int step$i(int left) { $padding return step$((i + 1))(left); }"; done
   echo 'static int step59(int left) { return left == 0 ? 0 : 1 + Cycle.enter(left - 1); } }'
 } >Ring.java
 compile classes "$here/Cycle.java" Ring.java
