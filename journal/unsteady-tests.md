@@ -41,6 +41,8 @@ One run failed one of the nodes' 452 tests, and its summary had only the end of 
 | `RetentionTest`, no pack for a refused publish | 1 of 30 | A node builds the packs of what it has pulled before it says that it is ready, and the test published before that. | It waits for `/ready`. |
 | `BadRequestTest`, fetches that are never read | 29 of 30 | Between its fetches it read a whole one. That took so long that the node rightly hung up on the first. | The same twelve ask at once. |
 
+A whole run beside other work then failed `hot-code-lies-among-cold`: its instance started 3 s after the heat map was saved, and got a pack that had been sorted before. Only the last of 600 installs went by the map. The case now has the node make its pack anew first, and the known issues have the limit.
+
 ## What it cannot tell
 
 The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.

@@ -19,6 +19,11 @@ set -- -XX:CompileCommand=quiet -XX:CompileCommand='dontinline,Generated::*' -cp
 } &
 seed "$@" 20000 stop
 wait $!
+# A node sorts new entries into its pack only after a pause that grows with its load, and sends them last until then.
+# One that has no pack sorts them at once.
+stop_cache
+rm -rf "data$try"/node-0/packs
+start_cache "$launcher" "data$try"
 plain "$@" 3 stop
 instance Generated.step600 -XX:+PrintCodeCache -XX:+DisplayVMOutputToStderr "$@" 3 stop >had
 has_code || broken "$(cat had got.err)"

@@ -18,15 +18,8 @@ compile classes Main.java
 
 # serve LAUNCHER: replaces the node.
 serve() {
-  end_children TERM "$node"
-  wait "$node"
-  : >node.log
-  "$1" cluster --nodes 1 --port "$port" --data store >node.log 2>&1 &
-  node=$!
-  until grep -qw ready node.log; do
-    kill -0 "$node" || broken "$(cat node.log)"
-    sleep 0.1
-  done
+  stop_cache
+  start_cache "$1" store
 }
 
 # Each build that has entries, and their number.
