@@ -51,7 +51,7 @@ Only the first two rows have this change by itself, and they are from before the
 | Payments' pack in MB; the median start's lost seconds | 10.2; 3.29 | 10.5; 3.37 |
 | Compiles of routes that were refused as private | 18, 19 | 25, 30 |
 
-The tables explain under 3 MB of that memory. The rest is probably C2's, for larger compiles. The refused compiles of routes have inlined a private handle of Caffeine's. A seeder's latency was not measured.
+The tables explain under 3 MB of that memory. The rest is probably C2's, for larger compiles. The refused compiles of routes have inlined a private handle of Caffeine's. Such a method is now [compiled once more without guesses](reviews/receivers-by-context.md). A seeder's latency was not measured.
 
 A null receiver now meets C2's null check where it met the table call's, so that fault deoptimizes its frame, as it does at any call that C2 has inlined. One seeder of payments in six refused four compiles in Jdbi for a kept `NullPointerException`. Whether contexts caused that is not known.
 
