@@ -49,7 +49,35 @@ The newer one lost more in every round. Plain `java` lost 30 s beside the older 
 
 ## All six samples at bd6ffca1
 
-[Figures](../docs/figures.md#what-the-bug-fixes-cost) has the command and what it shows. It is `lab compare`, because `--quick` pairs only its first round with a twin, and the speeds above differ by up to ten points between rounds. Its variant `prepared-aot` is the start that `--starts WARM_AOT` makes. It kept up to 27 cores busy, so its seconds cannot be held against those above.
+On one core, the six samples settle at 99.2% of plain `java`'s speed at bd6ffca1, against 101.1% at 5a990681. Every timed start was warm, and gave plain `java`'s answers.
+
+```sh
+fleetwarm lab compare --cores 5-31 --services shop,documents,quotes,payments,parcels,routes --shapes small,usual \
+  --variant warm --skip '^(?!payments).* usual' \
+  --seeders 1 --starts 3 --twins 3 --pair-seconds 8 --within 385
+```
+
+The two commits ran this in turns, for three rounds, on another virtual machine of 32 AMD EPYC cores. Shop, documents and quotes kept one seeder's code for all rounds, and the others were seeded anew. Quotes ran without OpenTelemetry's agent.
+Each round gives the mean speed of three starts, each paired with a twin, and the median start's lost capacity by plain `java`'s speed. The worst start goes by its own speed. A dash is a round whose time ran out.
+
+| Service | Speed (%), 5a990681 | Speed (%), bd6ffca1 | Lost (s), 5a990681 | Lost (s), bd6ffca1 | Worst start (s): before; after |
+| --- | --- | --- | --- | --- | --- |
+| Payments | -, 101.4, 96.8 | 98.0, 98.9, 96.6 | -, 4.49, 4.73 | 4.78, 5.18, 3.86 | 5.0; 5.9 |
+| Shop | 101.5, 100.7, 100.9 | 100.4, 98.8, 99.1 | 14.35, 16.13, 15.38 | 15.70, 15.83, 15.30 | 16.8; 17.1 |
+| Routes | 110.4, 108.1, 106.8 | 106.3, 100.1, 108.0 | 3.17, 2.46, 2.34 | 2.45, 3.06, 2.43 | 4.2; 3.3 |
+| Documents | 102.3, 102.5, 101.0 | 98.8, 96.4, 99.4 | 4.28, 5.21, 4.82 | 5.06, 4.78, 7.43 | 5.7; 8.9 |
+| Quotes | 100.0, 99.1, 100.6 | 98.9, 100.4, 98.2 | 7.90, 8.28, 7.17 | 6.99, 8.38, 8.00 | 8.7; 9.2 |
+| Parcels | 96.4, 96.5, 96.0 | 96.4, 95.4, 96.0 | 4.81, 4.88, 5.16 | 5.60, 5.29, 5.57 | 5.2; 6.0 |
+| Payments, two cores and G1 | -, 103.0, - | 102.5, 101.3, 99.9 | -, 2.46, - | 2.48, 2.70, 2.17 | 2.7; 3.2 |
+
+In these cases every round of bd6ffca1 was worse than every round of 5a990681. The differences are those of the means.
+
+- Documents is 3.7 points slower, and shop 1.6.
+- Parcels loses 0.5 s more.
+
+In the others the rounds overlap, or are too few. But routes is 3.6 points slower on average.
+
+The command is `lab compare`, because `--quick` pairs only its first round with a twin, and the speeds above differ by up to ten points between rounds. Its variant `prepared-aot` is the start that `--starts WARM_AOT` makes. It kept up to 27 cores busy, so its seconds cannot be held against those above.
 
 Each commit ran its own lab with its own `--work`, and both had the same `core-speed-*` file, so that the gauge corrected them alike. Shop, documents and quotes were seeded once for each commit and variant, with `--keep` and a `--skip` that left out the starts. Each round began with a copy of that folder.
 

@@ -6,7 +6,7 @@
 
 **The kill switch** infers an instance's end from how its connection closed, and each node keeps its list in memory. Most of its open bugs have that one cause. [Storing the list](bugs/revoke-forgets-a-silent-instance-at-a-restart.md) made ordinary revokes fail. Nobody has tried a lease, by which an instance drops its code unless a majority renews it. That would end the guessing, but a long outage would then make a fleet cold.
 
-**AOT caches** may not be worth their bugs. They change what reflection lists, and of the three samples that were timed only shop [still clearly gains](../docs/figures.md#what-the-bug-fixes-cost). Three fixes are known and not built:
+**AOT caches** may not be worth their bugs. They change what reflection lists, and of the three samples that were timed only shop [still clearly gains](cost-of-the-fixes.md#all-six-samples-at-bd6ffca1). Three fixes are known and not built:
 
 - A start could [refuse a fetched file](bugs/unanswered-start-uses-a-revoked-cache.md) that no node confirms.
 - A retire could [remove the file](bugs/retired-cache-of-a-leaked-key-stays-in-use.md), as a purge does.
