@@ -72,6 +72,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [One plan for the seeder, and an heir's time](one-plan.md)
 - [Why a seeder that was stopped early gave a bad start](a-stopped-seeder.md)
 - [Receivers by calling context](receivers-by-context.md)
+- [Steady speed with receivers by context](steady-speed-with-contexts.md)
 - [Woven methods](woven-methods.md)
 - [Repairing a slow build](repairing-a-slow-build.md)
 - [Huge pages by default](huge-pages.md)

@@ -40,7 +40,7 @@ Each row has one seeder on each side, and two or three warm instances of each. T
 
 Only the first two rows have this change by itself, and they are from before the last change to how rows are counted. Instances of one seeder differ by up to 8%, so a single row says little. Routes has hardly any table calls, and its first row may be a lucky seeder.
 
-`lab compare` saw no gain on payments: 97.6% of plain `java` with contexts and 98.0% without, from four pairs each that ranged from 91 to 105%. Two larger runs of it on a quiet machine gave no figures, because they did not finish. So the gate of 102% is not shown yet, and no HTTP sample has been timed.
+`lab compare` saw no gain on payments: 97.6% of plain `java` with contexts and 98.0% without, from four pairs each that ranged from 91 to 105%. Two larger runs of it on a quiet machine gave no figures, because they did not finish. [A later run](steady-speed-with-contexts.md) timed all six samples.
 
 ## What it costs
 
