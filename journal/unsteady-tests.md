@@ -34,7 +34,7 @@ The cases of `faults/deadlines` need the machine to themselves. If the host take
 
 ## A failure with no name
 
-One run failed one of the nodes' 452 tests, and its summary had only the end of Maven's output, which names none. The summary now lists Maven's failed tests. To find it, we ran the nodes' tests that use sockets or a clock over and over on two crowded cores, half of them 30 times and the others 19 times. Two failed. We cannot tell whether that run met either.
+One run failed one of the nodes' 452 tests, and its summary had only the end of Maven's output, which names none. The summary now lists Maven's failed tests. To find it, we ran the nodes' tests that use sockets or a clock over and over on two crowded cores, half of them 30 times and the others 19 times. Two failed, and neither was that run's. Its log, once we had found it, named `LateFollowersTest`, which had passed all 30 times. That was [a bug of the client's](bugs/side-feed-misses-its-first-entries.md#again).
 
 | Test | Failed | Cause | Cure |
 | --- | --- | --- | --- |

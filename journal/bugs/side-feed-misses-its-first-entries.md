@@ -11,3 +11,12 @@
 **Cost.** Some entries are sent twice.
 
 **Test.** `SideFeedTest` holds the first poll up. That this caused the failures of `LateFollowersTest` is inferred from a run in which every side poll came back empty.
+
+## Again
+
+The test failed in one more full run: the late entry came after all 80 of the pack. That did not repeat in 46 runs on crowded cores. With threads held up for up to 1.2 s at random, 35 of 37 more only ran out of time. So the cause is read, not traced. The fix above had two holes.
+
+- If the second poll failed, or took over twice as long as the first, the earliest entries were still missed.
+- After one slow poll, the next looked back up to 2 s before the start. That can be much of the pack, which then came before the late entry.
+
+Polls now look back 50 ms further, then 200, 800 and 2,000, until one is answered within that slack. Only such a poll is known to have covered the start. `SideFeedTest` has a test for each hole, and both fail without this.

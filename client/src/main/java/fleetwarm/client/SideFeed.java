@@ -24,6 +24,9 @@ final class SideFeed implements Runnable {
   /** Another node may have had an entry for so long before it was saved. */
   private static final long OVERLAP_NS = 2_000_000_000L;
 
+  private static final long FIRST_SLACK_NS = 50_000_000;
+  private static final int SLACK_GROWTH = 4;
+
   private final CacheClient.Config config;
   private final Meters meters;
   private final Inbox inbox;
@@ -36,12 +39,12 @@ final class SideFeed implements Runnable {
   private long sinceNs;
 
   /**
-   * A node looks back from when a poll reaches it, so the first may miss the earliest entries. The
-   * second looks back further by this. A full overlap would bring much of the pack again.
+   * A node looks back from when a poll reaches it, so a poll that is held up misses the earliest
+   * entries. Polls look back further by this, until one is answered within it. It starts small and
+   * grows in steps, since what lies before the start is in the pack too, and delays what is new.
    */
-  private long slackNs;
+  private long slackNs = FIRST_SLACK_NS;
 
-  private boolean hasPolled;
   private int node;
   private int failures;
   private volatile boolean closed;
@@ -96,7 +99,6 @@ final class SideFeed implements Runnable {
     long startNs = System.nanoTime();
     long nextSinceNs = startNs - OVERLAP_NS;
     Cursor cursor = Cursor.lookingBack(reader.chain(), Clock.msSince(sinceNs - slackNs));
-    slackNs = 0;
     Request request = new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0);
     Race race =
         new Race(links.all(), node, Follower.widthAfter(failures, links), Clock.after(ANSWER_MS));
@@ -112,12 +114,12 @@ final class SideFeed implements Runnable {
       read(call);
       call.release();
       pace.end();
-      if (hasPolled) {
+      if (slackNs > 0 && slackNs < Math.min(answerNs, OVERLAP_NS)) {
+        slackNs = Math.min(SLACK_GROWTH * slackNs, OVERLAP_NS);
+      } else {
+        slackNs = 0;
         // Or a node that does not know its chain would send it all again.
         sinceNs = nextSinceNs - sinceNs > 0 ? nextSinceNs : sinceNs;
-      } else {
-        hasPolled = true;
-        slackNs = Math.min(2 * answerNs, OVERLAP_NS);
       }
     } catch (IOException | MalformedException | SealException e) {
       call.fail(e);
