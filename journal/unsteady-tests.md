@@ -43,6 +43,8 @@ One run failed one of the nodes' 452 tests, and its summary had only the end of 
 
 A whole run beside other work then failed `hot-code-lies-among-cold`: its instance started 3 s after the heat map was saved, and got a pack that had been sorted before. Only the last of 600 installs went by the map. The case now has the node make its pack anew first, and the known issues have the limit.
 
+Another run could not set up `literal-outlives-its-plugin`. Its control waited for the code of a large method, whose entry this time claimed a class that only descriptors name, [a known limit](why-code-runs-without-its-entry.md). It now waits for a small method, and counts the other installs. Other cases that wait for a large method can fail in the same way.
+
 ## What it cannot tell
 
 The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.

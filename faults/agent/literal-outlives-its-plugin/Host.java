@@ -32,6 +32,11 @@ public class Host {
         .length();
   }
 
+  /** Its entry claims nothing, while that of work can wait for a class that no call loads. */
+  static int mark(int i) {
+    return i % 3 == 0 ? i * 7 : i / 5;
+  }
+
   @SuppressWarnings("unchecked")
   static WeakReference<ClassLoader> deploy(int calls, int pluginCalls) throws Exception {
     try (var loader = new URLClassLoader(new URL[] {Path.of("plugin").toUri().toURL()})) {
@@ -41,7 +46,7 @@ public class Host {
         BUFFERS.computeIfAbsent(topics.apply(i), topic -> new byte[1 << 20]);
       }
       for (int i = 0; i < calls; i++) {
-        work(i);
+        mark(i + work(i));
       }
       System.in.read();
       Reference.reachabilityFence(topics);
