@@ -1,7 +1,7 @@
 # Sharing C2's own code
 
 The first commit that carried C2's code from one JVM to another through the real command line is 2875728. Graal's last commit is ea861ec.
-[How the stock JVM works today](../docs/hotspot.md) is in the manual; this file says why.
+[How the stock JVM works today](../hotspot/README.md) is in the manual; this file says why.
 
 ## The problem
 

@@ -5,7 +5,7 @@
 The lab then had [faults that touch these figures](judging-a-change.md#fitting-all-rows-into-an-hour).
 
 *Old* is ad5bf258. *New* is 4bf5a5c8 for starts, and 9eb710e6 for kernels. All ran on Temurin 25.0.3 with `-Xmx512m`, and every JVM, plain ones too, had transparent huge pages. Every answer of each start and seeder that counts here matched plain `java`'s.
-[The lab's page](../docs/lab.md#judging-a-change) defines the terms.
+[The lab's page](../lab/README.md#judging-a-change) defines the terms.
 
 ### One start
 
@@ -63,7 +63,7 @@ The next table goes by plain `java`'s speed, except for the ratio to the floor. 
 | Documents | Small | 75.9 | 15.1 | 2.0 | 2.7 | 4,817; -; - |
 | Quotes beside OpenTelemetry | Small | - | - | 7.1 | 3.1 | - |
 
-Parcels was not run. OpenTelemetry's agent was named on the command line, where its own start [gets shared code](../docs/hotspot.md).
+Parcels was not run. OpenTelemetry's agent was named on the command line, where its own start [gets shared code](../hotspot/README.md).
 
 ### With an AOT cache
 
@@ -155,7 +155,7 @@ Against its own steady speed, a warm start of payments lost 7.7 to 9.6 s at abf2
 ## Older releases
 
 All that follows was measured at ab1f415, unless a commit is named, and today's instances are slower. Figures with † are from b4543c7, whose seeders compiled sooner, and those with `--aot` from eac7bc9. All with Temurin 25.0.3 and `-Xmx512m`, on shared AMD EPYC virtual machines of 8 cores. Every answer matched plain `java`'s.
-[The lab's page](../docs/lab.md#timing-starts) defines the terms, and says how times are corrected for a core's drift. Each row has a seeder of its own:
+[The lab's page](../lab/README.md#timing-starts) defines the terms, and says how times are corrected for a core's drift. Each row has a seeder of its own:
 
 ```sh
 fleetwarm lab bench java --service NAME --prepare-only --cores 7 --spare-cores 0-6

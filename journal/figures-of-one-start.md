@@ -135,7 +135,7 @@ throughput here is not its peak, and its lost capacity is counted against that u
 
 ### Unequal instances
 
-Settings that an instance is given are [private](../docs/small-runtime.md#secrets), so shared code loads them and cannot fold them. The figures
+Settings that an instance is given are [private](../runtime/README.md#secrets), so shared code loads them and cannot fold them. The figures
 above hold because Lanternpay is given almost none. These are from the commit that made them private (411ab90):
 
 | Given to the instance | Warm, thousand requests a second | The first warm start loses, s |

@@ -1,6 +1,6 @@
 # Earlier figures of rollouts on the small runtime
 
-Figures for 800 real processes of full Lanternpay on 100 machines, and five nodes, at d9532e6. [The lab](../docs/lab.md) defines the terms.
+Figures for 800 real processes of full Lanternpay on 100 machines, and five nodes, at d9532e6. [The lab](../lab/README.md) defines the terms.
 
 ## Results
 
@@ -77,7 +77,7 @@ A canary saves each start of a herd about 2 s. Later starts gain nothing more fr
 
 Commit d9532e6, on virtual machines of eight cores and 32 GB with OpenJDK 17. Each node had one to itself, and had served a canary and
 a small herd before. Each other machine ran eight busy instances on its eight cores, with the harness. Machines differ in speed by up to a
-factor of two, and their traffic went through tunnels that used their cores. Each ran these as [its share](../docs/lab.md#a-rollout),
+factor of two, and their traffic went through tunnels that used their cores. Each ran these as [its share](../lab/README.md#a-rollout),
 after one canary of build 1, and build 2 was retired before each unseeded run:
 
 ```

@@ -99,7 +99,7 @@ optimized code again at its next hot loop. A routine that needs more than 4,096 
 
 | What happens | Response |
 | --- | --- |
-| Cached code has folded the default of a setting that is given here | The routine is compiled to read that [private](../docs/small-runtime.md#secrets) static, and published. Instances with any value can use that variant. |
+| Cached code has folded the default of a setting that is given here | The routine is compiled to read that [private](../runtime/README.md#secrets) static, and published. Instances with any value can use that variant. |
 | Code exits 32 times within 4,096 entries | It is discarded for good, and the routine is profiled further. After three such compiles it gets all of its paths. |
 | A routine's code is discarded twice because claims broke | Its own bytecode stops folding flags and assuming sole targets. The routines that it inlines still do. |
 

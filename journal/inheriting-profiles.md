@@ -1,7 +1,7 @@
 # The next release starts from this one's profiles
 
 **Problem.** After a change of one line, a release was seeded from nothing: payments took three minutes on one core at a fifth of full load, and its seeder lost half as much again as plain `java`. Code may not cross builds, but a profile is only a guess.
-[The manual](../docs/hotspot.md#inherited-profiles) has the outline, and [the steps](#the-steps) are below. A seeder that inherits is an *heir*.
+[The manual](../hotspot/README.md#inherited-profiles) has the outline, and [the steps](#the-steps) are below. A seeder that inherits is an *heir*.
 
 ## Figures
 

@@ -7,7 +7,7 @@ all that inlines them later is compiled on those few facts. A JIT cannot wait, a
 
 ## The design
 
-`seeder/Profiling` holds C2, `Settling` says for how long, and `Schedule` what is compiled afterwards. [The manual](../docs/hotspot.md#the-seeder) has the rules.
+`seeder/Profiling` holds C2, `Settling` says for how long, and `Schedule` what is compiled afterwards. [The manual](../hotspot/README.md#the-seeder) has the rules.
 
 **How C2 is held.** By its four thresholds. The experiments before this had lowered `TieredStopAtLevel`. Reading `compilationPolicy.cpp` showed two traps in the other ways. C1 asks several times in one compile whether it is the only compiler, so
 that flag must not change under it. And a hook that drops requests to C2 leaves the policy to turn C1's profiling code into code that only counts, once a profile is "full".

@@ -1,6 +1,6 @@
 # The rules of replication
 
-What [a leaderless store](leaderless-store.md) and [incarnations](incarnations.md) came to. [The manual](../docs/formats.md) has the formats.
+What [a leaderless store](leaderless-store.md) and [incarnations](incarnations.md) came to. [The manual](../protocol/README.md) has the formats.
 
 ## Commits
 

@@ -1,6 +1,6 @@
 # Why the small runtime's claims are enough
 
-[The manual](../docs/small-runtime.md#claims) has the four rules and the kinds of claim. This is the argument for each kind, and how it was tested.
+[The manual](../runtime/README.md#claims) has the four rules and the kinds of claim. This is the argument for each kind, and how it was tested.
 
 ## Why each kind is sound
 

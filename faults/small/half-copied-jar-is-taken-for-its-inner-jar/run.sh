@@ -28,5 +28,5 @@ printf '! java.lang.ClassNotFoundException\nZone\n' >expected
 history flat.jar
 cmp -s expected got || broken "the control, with no inner jar, differs: $(cat got got.err)"
 history nested.jar
-compare "a jar with a jar in it; expected is what docs/small-runtime.md says"
+compare "a jar with a jar in it; expected is what runtime/README.md says"
 finish

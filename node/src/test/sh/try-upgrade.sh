@@ -1,5 +1,5 @@
 #!/bin/bash
-# Follows "Upgrading from 0.1.0" of CHANGELOG.md with real nodes and instances, and goes back again.
+# Follows "Upgrading from 0.1" of CHANGELOG.md with real nodes and instances, and goes back again.
 # Usage: try-upgrade.sh OLD_LAUNCHER [FIRST_PORT]    It needs curl and python3.
 set -euo pipefail
 
