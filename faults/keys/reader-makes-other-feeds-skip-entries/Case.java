@@ -1,4 +1,5 @@
 import fleetwarm.client.*;
+import fleetwarm.client.admin.*;
 import fleetwarm.codec.*;
 import fleetwarm.protocol.*;
 import java.net.URI;

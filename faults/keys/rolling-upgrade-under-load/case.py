@@ -16,7 +16,11 @@ def load(launcher, prefix):
     home = Path(launcher).parent
     jar = (home / "target/fleetwarm" if (home / "pom.xml").exists() else home) / "lib/instance.jar"
     java = [os.environ["JAVA_HOME"] + "/bin/java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-    command = [*java, "-cp", jar, HERE / "Load.java", prefix]
+    source = HERE / "Load.java"
+    if launcher == old:  # It has CacheAdmin in another package.
+        source = Path(r.work, "Load.java")
+        source.write_text((HERE / "Load.java").read_text().replace("fleetwarm.client.admin.", "fleetwarm.client."))
+    command = [*java, "-cp", jar, source, prefix]
     r.children.append(subprocess.Popen(command, env=r.env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
     return r.children[-1]
 

@@ -1,4 +1,5 @@
 import fleetwarm.client.*;
+import fleetwarm.client.admin.*;
 import fleetwarm.protocol.*;
 import java.time.Duration;
 import java.util.*;

@@ -14,6 +14,7 @@ export FLEETWARM_KEY_FILE=$work/fleet.key
 
 cat >Fill.java <<'END'
 import fleetwarm.client.*;
+import fleetwarm.client.admin.*;
 import fleetwarm.protocol.*;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package fleetwarm.app;
 import fleetwarm.app.classpath.BuildClasses;
 import fleetwarm.app.explain.EntryListing;
 import fleetwarm.app.explain.PackIndex;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;

@@ -1,13 +1,13 @@
 package fleetwarm.client;
 
 /** Pauses between tries that double, and are random so that a crowd spreads out. */
-final class Backoff {
+public final class Backoff {
   private static final int FIRST_MS = 25;
   private static final int LAST_MS = 1_600;
 
   private int boundMs = FIRST_MS;
 
-  int nextMs() {
+  public int nextMs() {
     int pauseMs = boundMs / 2 + Chance.RANDOM.nextInt(boundMs / 2);
     boundMs = Math.min(2 * boundMs, LAST_MS);
     return pauseMs;

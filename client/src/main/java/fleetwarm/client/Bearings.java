@@ -21,7 +21,7 @@ public final class Bearings {
     URGENT
   }
 
-  static final String FOREIGN = "it is of another cluster; check its --peers, and --cache";
+  public static final String FOREIGN = "it is of another cluster; check its --peers, and --cache";
 
   private static final String SEVERAL = "the cache's addresses lead to several clusters";
 
@@ -53,7 +53,7 @@ public final class Bearings {
   }
 
   /** See {@link Allegiance#home}. */
-  synchronized @Nullable Sender home() {
+  public synchronized @Nullable Sender home() {
     return allegiance.home();
   }
 
@@ -130,7 +130,7 @@ public final class Bearings {
   }
 
   /** A request has failed. That is a reason to ask only if it has left some place out. */
-  synchronized void noteFailure() {
+  public synchronized void noteFailure() {
     if (leavesOutAPlace()) {
       raise(Doubt.SOME);
     }
@@ -214,14 +214,14 @@ public final class Bearings {
   }
 
   /** Where to call a node by its own name, member or not. There must be a home with names. */
-  synchronized Place placeOf(String name) {
+  public synchronized Place placeOf(String name) {
     Sender home = Objects.requireNonNull(allegiance.home());
     Place best = new Ways(places, home).bestOf(name);
     return best != null ? best : places.likeliest(name, home);
   }
 
   /** Why that node's answers do not count, or the empty string if they do. */
-  synchronized String objectionTo(Sender sender) {
+  public synchronized String objectionTo(Sender sender) {
     Sender home = allegiance.home();
     if (sender.cluster() == 0 || (home != null && sender.isOfTheClusterOf(home))) {
       return "";
@@ -233,7 +233,7 @@ public final class Bearings {
   }
 
   /** Why there is no home though a cluster has answered, or the empty string. */
-  synchronized String whyHomeless() {
+  public synchronized String whyHomeless() {
     for (Place place : places.given()) {
       if (allegiance.home() == null && place.heard != null && place.heard.cluster() != 0) {
         return elsewhere(place.heard).isEmpty()
@@ -251,7 +251,7 @@ public final class Bearings {
   }
 
   /** With {@code isNamed}, the user has shown in another way that the home is meant. */
-  synchronized String ambiguity(boolean isNamed) {
+  public synchronized String ambiguity(boolean isNamed) {
     Sender home = allegiance.home();
     String why = whyHomeless();
     if (home != null && !elsewhere(home).isEmpty()) {

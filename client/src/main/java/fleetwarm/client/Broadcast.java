@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One request to every address at once, under one deadline. It belongs to one thread. */
-final class Broadcast {
+public final class Broadcast {
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
   private final long allowedMs;
@@ -17,7 +17,7 @@ final class Broadcast {
   private boolean isEnding;
   private int unfinished;
 
-  Broadcast(List<Link> links, Request request, long deadlineNs) {
+  public Broadcast(List<Link> links, Request request, long deadlineNs) {
     this.deadlineNs = deadlineNs;
     allowedMs = Clock.msUntil(deadlineNs);
     for (Link link : links) {
@@ -40,13 +40,13 @@ final class Broadcast {
   }
 
   /** Brings the deadline forward for {@link #next}. */
-  void endWithin(long ms) {
+  public void endWithin(long ms) {
     isEnding = true;
     deadlineNs = Clock.earlier(deadlineNs, Clock.after(ms));
   }
 
   /** The next call that was answered or failed; null once none is left or the time is up. */
-  Call.@Nullable Event next() throws InterruptedException {
+  public Call.@Nullable Event next() throws InterruptedException {
     return nextWithin(Integer.MAX_VALUE);
   }
 
@@ -75,7 +75,7 @@ final class Broadcast {
   }
 
   /** The calls, in the order in which they were sent. */
-  List<Call> calls() {
+  public List<Call> calls() {
     return calls;
   }
 }

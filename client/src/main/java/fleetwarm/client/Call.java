@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
  * lies in the kernel's buffer while this process waits for a core is therefore no silence. Nor does
  * the time that it takes this process to start a thread or to seal count against the deadline.
  */
-final class Call implements Runnable {
+public final class Call implements Runnable {
   /** A call posts any number of {@code SILENT} events, then exactly one of the others. */
-  enum Kind {
+  public enum Kind {
     SILENT,
     ANSWERED,
     FAILED
   }
 
-  record Event(Call call, Kind kind) {}
+  public record Event(Call call, Kind kind) {}
 
   /** The patience of a call that is in no race, and so reads even a large answer by itself. */
   static final int UNRACED = Integer.MAX_VALUE;
@@ -40,7 +40,7 @@ final class Call implements Runnable {
   /** However patient the owner is with a node that has the request. */
   private static final int CONNECT_MS = 3_000;
 
-  final Link link;
+  public final Link link;
   final Request request;
   final long madeNs = System.nanoTime();
 
@@ -147,7 +147,7 @@ final class Call implements Runnable {
     return answer != null;
   }
 
-  Answer answer() {
+  public Answer answer() {
     return Objects.requireNonNull(answer);
   }
 
@@ -207,7 +207,7 @@ final class Call implements Runnable {
   }
 
   /** Whose the answer is, once that is open. */
-  @Nullable Sender sender() {
+  public @Nullable Sender sender() {
     return sender;
   }
 
@@ -263,12 +263,12 @@ final class Call implements Runnable {
   }
 
   /** Why there is no useful answer, in words for the user. */
-  String problem() {
+  public String problem() {
     return link.address + ": " + (lookingUp ? "the name lookup hangs" : problem);
   }
 
   /** A node that has opened a request says 400 only to one that it cannot read. */
-  static boolean isOfAnEarlierRelease(String problem) {
+  public static boolean isOfAnEarlierRelease(String problem) {
     return problem.endsWith("HTTP status 400");
   }
 

@@ -7,8 +7,8 @@ import java.util.Random;
  * the JDK's {@code ThreadLocalRandom} starts its security classes, which would then miss the
  * settings that a service makes in main.
  */
-final class Chance {
-  static final Random RANDOM = new Random();
+public final class Chance {
+  public static final Random RANDOM = new Random();
 
   private Chance() {}
 }

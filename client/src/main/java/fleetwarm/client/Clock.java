@@ -1,18 +1,18 @@
 package fleetwarm.client;
 
 /** Deadlines on the monotonic clock. */
-final class Clock {
+public final class Clock {
   /** A century. Much more would overflow in nanoseconds. */
   private static final long LONGEST_MS = 100L * 365 * 24 * 60 * 60 * 1_000;
 
   private Clock() {}
 
-  static long after(long ms) {
+  public static long after(long ms) {
     return System.nanoTime() + Math.max(-LONGEST_MS, Math.min(ms, LONGEST_MS)) * 1_000_000;
   }
 
   /** The time left, rounded up; 0 once the deadline has passed. */
-  static int msUntil(long deadlineNs) {
+  public static int msUntil(long deadlineNs) {
     long leftMs = (deadlineNs - System.nanoTime() + 999_999) / 1_000_000;
     return (int) Math.max(0, Math.min(leftMs, Integer.MAX_VALUE));
   }

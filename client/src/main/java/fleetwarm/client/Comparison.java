@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The thread that finds out, once, how a build with no entries differs from the nearest seeded. */
-final class Comparison implements Runnable {
+public final class Comparison implements Runnable {
   private static final int TRIES = 8;
   private static final int MOST_SHOWN = 4;
   private static final int FINGERPRINT_DIGITS = 16;
@@ -58,7 +58,7 @@ final class Comparison implements Runnable {
     desk.inbox.unseeded(inWords(config.traits(), nearest));
   }
 
-  static String inWords(Traits ours, Answer.Nearest nearest) {
+  public static String inWords(Traits ours, Answer.Nearest nearest) {
     if (nearest.traits().isEmpty()) {
       return "no other build is seeded";
     }

@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Takes one parcel or report at a time to all nodes. It belongs to one thread. */
-final class Courier {
-  enum Outcome {
+public final class Courier {
+  public enum Outcome {
     SAVED,
     /** No majority this time. */
     FAILED,
@@ -48,7 +48,7 @@ final class Courier {
   private long lackingInARow;
   private String whyCutOff = "";
 
-  Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
+  public Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
     this.config = config;
     links = Links.inOrder(network);
     directory = network.directory;
@@ -57,7 +57,7 @@ final class Courier {
   }
 
   /** The build's epoch, as far as it is known. */
-  long epoch() {
+  public long epoch() {
     return epoch;
   }
 
@@ -66,7 +66,7 @@ final class Courier {
     return whyCutOff;
   }
 
-  Outcome deliver(Parcel parcel) throws InterruptedException {
+  public Outcome deliver(Parcel parcel) throws InterruptedException {
     PublishAttempt.State state = attempt(parcel);
     if (state == PublishAttempt.State.OTHER_EPOCH) {
       state = attempt(parcel);
@@ -89,7 +89,7 @@ final class Courier {
   }
 
   /** Returns whether they were saved in that epoch. */
-  boolean deliver(List<Note> notes, long inEpoch) throws InterruptedException {
+  public boolean deliver(List<Note> notes, long inEpoch) throws InterruptedException {
     epoch = inEpoch;
     return deliver(notes);
   }

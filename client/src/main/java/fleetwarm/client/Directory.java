@@ -7,7 +7,7 @@ import fleetwarm.protocol.Sender;
  * Runs an {@link Inquiry} when the {@link Bearings} are in doubt, one at a time and on a thread of
  * its own. Any thread may call it. It shares their lock, so that each answer ends a wait.
  */
-final class Directory implements Runnable {
+public final class Directory implements Runnable {
   /** Inquiries that bring nothing new are spaced out, or a fleet would swamp a cache in trouble. */
   private static final int FIRST_PAUSE_MS = 250;
 
@@ -72,7 +72,7 @@ final class Directory implements Runnable {
   }
 
   /** The same, and the other members get so long. */
-  void learnIfDue(int stragglerMs) throws InterruptedException {
+  public void learnIfDue(int stragglerMs) throws InterruptedException {
     synchronized (bearings) {
       learnSoonIfDue();
       while (isAsking

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Gets answers of one frame from any node, and stays with a node while it serves well. It belongs
  * to one thread at a time.
  */
-final class Fetcher {
+public final class Fetcher {
   private final Links links;
   private List<Link> paced;
   private Pace pace;
   private int node;
   private @Nullable Call answered;
 
-  Fetcher(Links links, int first) {
+  public Fetcher(Links links, int first) {
     this.links = links;
     paced = links.all();
     pace = new Pace(links.size());
@@ -29,7 +29,7 @@ final class Fetcher {
   }
 
   /** Throws if every node has failed or refused, or the time is up. */
-  <T extends Answer> T fetch(Request request, Class<T> wanted, long deadlineNs)
+  public <T extends Answer> T fetch(Request request, Class<T> wanted, long deadlineNs)
       throws IOException, InterruptedException {
     try {
       return fetchOnce(request, wanted, deadlineNs);
@@ -83,7 +83,7 @@ final class Fetcher {
   }
 
   /** Has the next fetch begin at another node. */
-  void moveOn() {
+  public void moveOn() {
     node = (node + 1) % links.size();
   }
 }

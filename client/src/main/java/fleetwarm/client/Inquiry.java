@@ -11,8 +11,8 @@ import java.util.Set;
  * Asks every place who is there, and then the members whom they name. Each call takes its answer to
  * the {@link Bearings}, as any other does. It is used once, by one thread.
  */
-final class Inquiry {
-  static final int TIMEOUT_MS = 3_000;
+public final class Inquiry {
+  public static final int TIMEOUT_MS = 3_000;
   static final int STRAGGLER_MS = 100;
 
   private final Network network;
@@ -22,14 +22,14 @@ final class Inquiry {
   private final long timeoutMs;
   private Broadcast broadcast;
 
-  Inquiry(Network network, long timeoutMs) {
+  public Inquiry(Network network, long timeoutMs) {
     this.network = network;
     this.timeoutMs = timeoutMs;
     broadcast = newBroadcast();
   }
 
   /** Returns what went wrong at each place that gave no answer. */
-  List<String> run(long sinceNs) throws InterruptedException {
+  public List<String> run(long sinceNs) throws InterruptedException {
     try {
       if (askEverywhere(sinceNs)) {
         broadcast = newBroadcast();
@@ -85,7 +85,7 @@ final class Inquiry {
   }
 
   /** Runs, and returns the empty string if the given addresses lead to one cluster alone. */
-  String whyNotOneCluster() throws InterruptedException {
+  public String whyNotOneCluster() throws InterruptedException {
     List<String> problems = run(System.nanoTime());
     String ambiguity = network.bearings.ambiguity();
     if (!ambiguity.isEmpty() || network.bearings.home() != null) {

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * time and ends when it is idle. One more call may wait, and a newer one takes its place. So a node
  * that hangs, or a name lookup, holds one thread and two calls at most. Any thread may call it.
  */
-final class Link implements Runnable {
+public final class Link implements Runnable {
   private static final int LINGER_MS = 500;
   private static final int LOOKUP_POLL_MS = 5;
 
   final Network network;
-  final Place place;
-  final Address address;
-  final int index;
+  public final Place place;
+  public final Address address;
+  public final int index;
   final Route route;
 
   /** The key to seal with. It moves on when the node doesn't know it, as during a rotation. */
@@ -84,7 +84,7 @@ final class Link implements Runnable {
   }
 
   /** Whether the name has a host besides the last one that is not known to fail. */
-  boolean hasOtherHost() {
+  public boolean hasOtherHost() {
     return !isSplit && route.hasOtherThan(target);
   }
 

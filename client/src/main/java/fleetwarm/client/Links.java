@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One job's links to all nodes, which follow the {@link Bearings}. Any thread may read or close
  * them, but only the job's own renews them, between two requests.
  */
-final class Links {
+public final class Links {
   private final Network network;
   private final boolean isShuffled;
   private List<Place> places;
@@ -23,7 +23,7 @@ final class Links {
     all = make(places, network.approach.nearest());
   }
 
-  static Links inOrder(Network network) {
+  public static Links inOrder(Network network) {
     return new Links(network, false);
   }
 
@@ -32,11 +32,11 @@ final class Links {
     return new Links(network, true);
   }
 
-  List<Link> all() {
+  public List<Link> all() {
     return all;
   }
 
-  int size() {
+  public int size() {
     return all.size();
   }
 
@@ -51,7 +51,7 @@ final class Links {
   }
 
   /** Returns whether the nodes have changed. */
-  boolean renew() {
+  public boolean renew() {
     return renew(network.approach.nearest());
   }
 
@@ -73,7 +73,7 @@ final class Links {
   }
 
   /** After a request has failed: asks for the members if that may help, and renews the links. */
-  boolean lookForOthers() throws InterruptedException {
+  public boolean lookForOthers() throws InterruptedException {
     network.bearings.noteFailure();
     network.directory.learnIfDue();
     return renew();

@@ -3,7 +3,7 @@ package fleetwarm.client;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The live numbers behind {@link Counters}. Any thread may touch them. */
-class Meters {
+public class Meters {
   final AtomicLong received = new AtomicLong();
   final AtomicLong malformed = new AtomicLong();
   final AtomicLong packBytes = new AtomicLong();
@@ -24,7 +24,7 @@ class Meters {
   private volatile long roundTripNs;
   private volatile long fastestAnswerNs = Long.MAX_VALUE;
   volatile boolean full;
-  volatile String problem = "";
+  public volatile String problem = "";
   volatile long bootNs;
   volatile boolean partial;
 
@@ -53,7 +53,7 @@ class Meters {
     return fastestAnswerNs;
   }
 
-  Counters snapshot() {
+  public Counters snapshot() {
     return new Counters(
         reachable,
         minority.isEmpty() ? problem : minority,

@@ -8,17 +8,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** What all of one client's links share. Any thread may call it. */
-final class Network {
+public final class Network {
   private static final int FIRST_SILENCE_MS = 100;
 
   /** A race asks a second node after so long, and each further one after twice that. */
   final int firstSilenceMs;
 
-  final Meters meters;
+  public final Meters meters;
   final Resolver resolver;
   final Approach approach;
-  final Bearings bearings;
-  final Directory directory;
+  public final Bearings bearings;
+  public final Directory directory;
 
   /** By which the nodes know this client, or 0 until it has one. */
   volatile long id;
@@ -37,7 +37,7 @@ final class Network {
     this(config.addresses(), config.key(), config.approach(), resolver, meters, FIRST_SILENCE_MS);
   }
 
-  Network(List<Address> addresses, FleetKey key, Approach approach) {
+  public Network(List<Address> addresses, FleetKey key, Approach approach) {
     this(addresses, key, approach, new Resolver(), new Meters(), FIRST_SILENCE_MS);
   }
 
@@ -62,7 +62,7 @@ final class Network {
   }
 
   /** Made on first use, which is never on the caller's thread: ciphers are slow to set up. */
-  synchronized Sealer sealer() {
+  public synchronized Sealer sealer() {
     if (sealer == null) {
       sealer = id == 0 ? new Sealer(key) : new Sealer(key, id);
       id = sealer.caller();
@@ -75,7 +75,7 @@ final class Network {
     return linksTo(bearings.toCall());
   }
 
-  List<Link> linksTo(List<Place> ordered) {
+  public List<Link> linksTo(List<Place> ordered) {
     List<Link> links = new ArrayList<>();
     for (Place place : ordered) {
       links.add(new Link(this, place, links.size()));
@@ -107,7 +107,7 @@ final class Network {
     unanswered = false;
   }
 
-  long unansweredMs() {
+  public long unansweredMs() {
     return unanswered ? Clock.msSince(askedNs) : 0;
   }
 
@@ -120,7 +120,7 @@ final class Network {
     return closed;
   }
 
-  void close() {
+  public void close() {
     closed = true;
     for (Link link : all) {
       link.close();

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Entries to save in one attempt, with all their chunks. It belongs to one thread at a time. */
-final class Parcel {
+public final class Parcel {
   /** It stops growing here, so that it is done well within one attempt. */
   private static final int MAX_BYTES = 1 << 20;
 
@@ -25,7 +25,7 @@ final class Parcel {
 
   private long bytes;
 
-  static Parcel of(List<Note> notes, CacheClient.Config config) {
+  public static Parcel of(List<Note> notes, CacheClient.Config config) {
     Parcel parcel = new Parcel();
     for (Note note : notes) {
       parcel.add(note.entry(config.fingerprint(), config.cohort()), List.of(note.chunk()));

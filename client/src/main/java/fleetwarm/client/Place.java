@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Where one node may be, and what was last found there. Its {@link Bearings} guard it. */
-final class Place {
+public final class Place {
   final Address address;
 
   /** One of the several hosts of that name, or null if the name has only one. */
@@ -50,7 +50,7 @@ final class Place {
   }
 
   /** An address that leads to this place alone. */
-  Address exactly() {
+  public Address exactly() {
     return host == null ? address : Address.ofLiteral(host, address.port());
   }
 }

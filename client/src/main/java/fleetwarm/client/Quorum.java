@@ -23,7 +23,7 @@ public final class Quorum {
   }
 
   /** Whether every member of this one's cluster has given a receipt, confirmed or not. */
-  boolean hasAll(Member member) {
+  public boolean hasAll(Member member) {
     return count(member, false) == member.clusterSize();
   }
 
@@ -50,7 +50,7 @@ public final class Quorum {
     return false;
   }
 
-  static boolean isSameCluster(Member one, Member other) {
+  public static boolean isSameCluster(Member one, Member other) {
     return one.cluster() == other.cluster() && one.clusterSize() == other.clusterSize();
   }
 }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * slow no work is thrown away. While it waits for one, it asks the others again now and then. It
  * ends where a {@link Download} begins. It is used once, by one thread.
  */
-final class Race {
+public final class Race {
   /** A node has said what every other would, so there is no use in asking again. */
-  static final class Denied extends IOException {
+  public static final class Denied extends IOException {
     private static final long serialVersionUID = 1;
 
     Denied(Call call) {

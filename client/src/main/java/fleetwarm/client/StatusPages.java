@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Makes statuses whole. It asks a node that has left builds out for all of them, page by page, so a
  * node counts as having answered only once its list has ended. It belongs to one thread.
  */
-final class StatusPages {
+public final class StatusPages {
   private final @Nullable String runName;
   private final Map<Link, NodeStatus> begun = new HashMap<>();
   private final Map<Call, NodeStatus> completed = new HashMap<>();
@@ -22,7 +22,7 @@ final class StatusPages {
     this.runName = runName;
   }
 
-  static StatusPages ofAllBuilds() {
+  public static StatusPages ofAllBuilds() {
     return new StatusPages(null);
   }
 
@@ -32,7 +32,7 @@ final class StatusPages {
   }
 
   /** Returns the status that the event completes. Otherwise it may ask for the next page. */
-  @Nullable NodeStatus hear(Call.Event event, Broadcast broadcast) {
+  public @Nullable NodeStatus hear(Call.Event event, Broadcast broadcast) {
     Call call = event.call();
     if (event.kind() == Call.Kind.ANSWERED && call.answer() instanceof NodeStatus told) {
       if (call.request instanceof Request.StatusPage) {
@@ -46,7 +46,7 @@ final class StatusPages {
     return completedBy(call);
   }
 
-  @Nullable NodeStatus completedBy(Call call) {
+  public @Nullable NodeStatus completedBy(Call call) {
     return completed.get(call);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.FakeNode.Fault;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Entry;
 import java.time.Duration;
 import java.util.List;

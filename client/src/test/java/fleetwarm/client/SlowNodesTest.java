@@ -3,6 +3,7 @@ package fleetwarm.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.FakeNode.Fault;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Request;

@@ -1,7 +1,7 @@
 package fleetwarm.node;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.protocol.Roster;
 import java.io.IOException;

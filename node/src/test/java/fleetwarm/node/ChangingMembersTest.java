@@ -4,9 +4,9 @@ import static fleetwarm.node.TestInstance.BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
-import fleetwarm.client.RollCall;
+import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.client.admin.RollCall;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.Answer;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient.Config;
 import fleetwarm.client.Estate;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;

@@ -3,7 +3,7 @@ package fleetwarm.node;
 import static org.assertj.core.api.Assertions.fail;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.disk.Batch;
 import fleetwarm.node.disk.RocksDisk;
 import fleetwarm.node.replica.Members;

@@ -3,7 +3,7 @@ package fleetwarm.node;
 import static fleetwarm.node.TestInstance.BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Quotas;
 import java.io.IOException;
 import java.nio.file.Path;

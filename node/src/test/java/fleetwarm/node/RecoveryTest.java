@@ -6,7 +6,7 @@ import static fleetwarm.node.TestInstance.seed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;

@@ -5,7 +5,7 @@ import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.disk.RocksDisk;
 import fleetwarm.node.replica.Host;
 import fleetwarm.node.replica.Members;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.BuildNotes;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication.State;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.NodeStatus.Build;

@@ -4,8 +4,8 @@ import static fleetwarm.node.TestInstance.BUILD;
 import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Publication;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Entry;

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.Tripwires;

@@ -2,10 +2,10 @@ package fleetwarm.lab.faults;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.Approach;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
-import fleetwarm.client.RetireException;
+import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.client.admin.RetireException;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.FleetKey;

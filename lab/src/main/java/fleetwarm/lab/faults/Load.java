@@ -1,7 +1,7 @@
 package fleetwarm.lab.faults;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.lab.faults.Clients.Saved;
 import fleetwarm.lab.measure.Loopback;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package fleetwarm.lab.herd;
 import static fleetwarm.lab.measure.Figures.format;
 import static fleetwarm.lab.measure.Figures.percentile;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.Hash;

@@ -1,11 +1,11 @@
 package fleetwarm.lab.herd;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Counters;
 import fleetwarm.client.Publication;
 import fleetwarm.client.Receiver;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.lab.measure.Cores;
 import fleetwarm.lab.measure.Loopback;

@@ -1,9 +1,9 @@
 package fleetwarm.lab.herd;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Publication;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.lab.support.LabException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;

@@ -1,7 +1,7 @@
 package fleetwarm.lab.measure;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.NodeStatus;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package fleetwarm.lab.rollout;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.report.Results;
 import fleetwarm.lab.support.Scratch;

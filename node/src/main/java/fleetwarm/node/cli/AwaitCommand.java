@@ -1,6 +1,6 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.cli.Seeding.Outcome;
 import fleetwarm.node.cli.Seeding.Verdict;
 import java.io.IOException;

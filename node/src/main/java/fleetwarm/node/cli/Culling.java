@@ -1,7 +1,7 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.client.CacheAdmin;
-import fleetwarm.client.RetireException;
+import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.client.admin.RetireException;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Run;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;

@@ -1,9 +1,9 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
-import fleetwarm.client.MembersAdmin;
-import fleetwarm.client.RollCall;
+import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.client.admin.MembersAdmin;
+import fleetwarm.client.admin.RollCall;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Seating;

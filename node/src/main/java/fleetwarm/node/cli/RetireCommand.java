@@ -1,6 +1,6 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,7 +1,7 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;

@@ -4,7 +4,7 @@ import static java.util.Comparator.comparingInt;
 
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
-import fleetwarm.client.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Repair;

@@ -1,8 +1,8 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
-import fleetwarm.client.CacheAdmin;
-import fleetwarm.client.CacheAdmin.NodeAnswer;
+import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.client.admin.CacheAdmin.NodeAnswer;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.Approach;
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.CacheClient;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.LocalCluster;
 import fleetwarm.node.TestInstance;
 import fleetwarm.node.cli.CommandsTest.Result;

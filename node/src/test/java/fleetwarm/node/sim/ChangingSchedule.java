@@ -3,7 +3,7 @@ package fleetwarm.node.sim;
 import static fleetwarm.node.sim.Promises.check;
 
 import fleetwarm.client.PublishAttempt;
-import fleetwarm.client.RollCall;
+import fleetwarm.client.admin.RollCall;
 import fleetwarm.node.replica.Members;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;

@@ -2,7 +2,7 @@ package fleetwarm.node.sim;
 
 import static fleetwarm.node.sim.Promises.check;
 
-import fleetwarm.client.RetireAttempt;
+import fleetwarm.client.admin.RetireAttempt;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.serve.Budgets;
 import fleetwarm.node.serve.Gauges;

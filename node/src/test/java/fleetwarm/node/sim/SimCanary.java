@@ -4,7 +4,7 @@ import static fleetwarm.node.sim.Promises.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.client.PublishAttempt;
-import fleetwarm.client.RetireAttempt;
+import fleetwarm.client.admin.RetireAttempt;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;

@@ -1,7 +1,7 @@
 package fleetwarm.node.sim;
 
-import fleetwarm.client.ChangeAttempt;
-import fleetwarm.client.RollCall;
+import fleetwarm.client.admin.ChangeAttempt;
+import fleetwarm.client.admin.RollCall;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Request.Members;
 import fleetwarm.protocol.Request.Members.Move;

@@ -1,7 +1,7 @@
 package fleetwarm.node.sim;
 
-import fleetwarm.client.RetireAttempt;
-import fleetwarm.client.RetireAttempt.State;
+import fleetwarm.client.admin.RetireAttempt;
+import fleetwarm.client.admin.RetireAttempt.State;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Request.Retire;

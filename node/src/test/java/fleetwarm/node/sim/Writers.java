@@ -1,7 +1,7 @@
 package fleetwarm.node.sim;
 
 import fleetwarm.client.PublishAttempt;
-import fleetwarm.client.RetireAttempt;
+import fleetwarm.client.admin.RetireAttempt;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer;

@@ -2,8 +2,8 @@ package fleetwarm.sharing.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.client.CacheAdmin;
 import fleetwarm.client.Forerunners;
+import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;

@@ -1,4 +1,4 @@
-package fleetwarm.client;
+package fleetwarm.client.admin;
 
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Roster.Seat;

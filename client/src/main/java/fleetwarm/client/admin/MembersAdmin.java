@@ -1,8 +1,16 @@
-package fleetwarm.client;
+package fleetwarm.client.admin;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import fleetwarm.client.Backoff;
+import fleetwarm.client.Broadcast;
+import fleetwarm.client.Call;
+import fleetwarm.client.Chance;
+import fleetwarm.client.Clock;
+import fleetwarm.client.Inquiry;
+import fleetwarm.client.Link;
+import fleetwarm.client.Network;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Request.Members.Move;
 import fleetwarm.protocol.Roster;

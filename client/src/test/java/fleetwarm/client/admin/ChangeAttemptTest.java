@@ -1,8 +1,8 @@
-package fleetwarm.client;
+package fleetwarm.client.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import fleetwarm.client.ChangeAttempt.State;
+import fleetwarm.client.admin.ChangeAttempt.State;
 import fleetwarm.protocol.Ballot;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Receipt;

@@ -1,7 +1,13 @@
-package fleetwarm.client;
+package fleetwarm.client.admin;
 
-import fleetwarm.client.RetireAttempt.State;
-import fleetwarm.client.RetireException.Fate;
+import fleetwarm.client.Backoff;
+import fleetwarm.client.Broadcast;
+import fleetwarm.client.Call;
+import fleetwarm.client.Chance;
+import fleetwarm.client.Clock;
+import fleetwarm.client.Links;
+import fleetwarm.client.admin.RetireAttempt.State;
+import fleetwarm.client.admin.RetireException.Fate;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;

@@ -1,5 +1,6 @@
-package fleetwarm.client;
+package fleetwarm.client.admin;
 
+import fleetwarm.client.Quorum;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Ballot;
 import fleetwarm.protocol.Request.Members;

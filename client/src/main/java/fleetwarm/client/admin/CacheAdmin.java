@@ -1,5 +1,25 @@
-package fleetwarm.client;
+package fleetwarm.client.admin;
 
+import fleetwarm.client.Address;
+import fleetwarm.client.Approach;
+import fleetwarm.client.Backoff;
+import fleetwarm.client.Bearings;
+import fleetwarm.client.Broadcast;
+import fleetwarm.client.CacheClient;
+import fleetwarm.client.Call;
+import fleetwarm.client.Chance;
+import fleetwarm.client.Clock;
+import fleetwarm.client.Comparison;
+import fleetwarm.client.Courier;
+import fleetwarm.client.Fetcher;
+import fleetwarm.client.Inquiry;
+import fleetwarm.client.Link;
+import fleetwarm.client.Links;
+import fleetwarm.client.Network;
+import fleetwarm.client.Parcel;
+import fleetwarm.client.Quorum;
+import fleetwarm.client.Race;
+import fleetwarm.client.StatusPages;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.BuildNotes;
