@@ -13,7 +13,7 @@ The first process of a job reaps all its orphans, so their CPU time counts and n
 **Wrong guesses.**
 
 - We raised the lab's one limit for waits from 30 to 300 s, as if it only told hangs. A second model found that the tests of a prompt exit relied on it, and those have 30 s again.
-- We expected the commands and `javac` to be a large part of the CPU time. In a minute's sample of running cases they were 6% and 8%, and JVMs with the agent 46%. So neither got an archive of classes.
+- We expected the commands and `javac` to be a large part of the CPU time. In a minute's sample of running cases they were 6% and 8%, and JVMs with the agent 46%. So neither got an archive of classes. A later sample of 24 light cases had 14% in `javac`, 4% in commands and over 30% in nodes. With C1 alone `javac` takes 0.9 to 1.0 s of CPU time in place of 1.5 on one small file, and 2.2 in place of 3.9 on the cluster's clients, so the rigs now give it that. An archive of classes took a node's start only from 0.73 to 0.64 s.
 
 **Cost.** Without root, jobs stay on the machine's network, and so run one at a time.
 

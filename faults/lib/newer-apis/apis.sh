@@ -19,6 +19,6 @@ if is_jdk_21; then
     done
     if grep -q 'jdk.internal.classfile' "$copies"/*; then set -- "$@" "$here/../../lib/newer-apis/ClassFile.java"; fi
     if grep -q 'jdk.internal.classfile\|java.lang.foreign' "$copies"/*; then set -- "$@" --source 21 $apis; fi
-    "$bin/javac" -nowarn -d "$@" 2>javac.log || broken "$(cat javac.log)"
+    "$bin/javac" -J-XX:TieredStopAtLevel=1 -nowarn -d "$@" 2>javac.log || broken "$(cat javac.log)"
   }
 fi
