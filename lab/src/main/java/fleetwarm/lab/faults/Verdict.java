@@ -1,5 +1,6 @@
 package fleetwarm.lab.faults;
 
+import fleetwarm.lab.measure.Figures;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleFunction;
 import java.util.function.Supplier;
 
 /** How often each rule was put to the test, and how it fared. */
@@ -17,7 +19,7 @@ final class Verdict {
   private static final class Score {
     long checks;
     long violations;
-    long longestUs;
+    final List<Long> tookUs = new ArrayList<>();
     final List<String> examples = new ArrayList<>();
   }
 
@@ -33,7 +35,7 @@ final class Verdict {
   }
 
   void took(Rule rule, long us) {
-    score(rule).longestUs = Math.max(score(rule).longestUs, us);
+    score(rule).tookUs.add(us);
   }
 
   Set<Rule> broken() {
@@ -51,12 +53,21 @@ final class Verdict {
         out.printf(Locale.ROOT, "%,d of ", score.violations);
       }
       out.printf(Locale.ROOT, "%,d checks", score.checks);
-      out.println(score.longestUs > 0 ? ", longest " + score.longestUs / 1000 + " ms)" : ")");
+      out.println(score.tookUs.isEmpty() ? ")" : times(score) + ")");
       int stride = Math.max(1, (score.examples.size() + EXAMPLES - 1) / EXAMPLES);
       for (int i = 0; i < score.examples.size(); i += stride) {
         out.println("           " + score.examples.get(i));
       }
     }
+  }
+
+  private static String times(Score score) {
+    DoubleFunction<String> ms =
+        share ->
+            Figures.format(
+                Figures.percentile(score.tookUs.stream().mapToDouble(us -> us / 1e3), share), 0);
+    return ", median %s, p99 %s, longest %s ms"
+        .formatted(ms.apply(0.5), ms.apply(0.99), ms.apply(1));
   }
 
   private Score score(Rule rule) {

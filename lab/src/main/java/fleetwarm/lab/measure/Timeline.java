@@ -17,6 +17,7 @@ public final class Timeline {
   private final Curve measured;
   private final Curve even;
   private final NavigableMap<Double, double[]> cpuSecondsBy = new TreeMap<>();
+  private final NavigableMap<Double, Trace.Sample> samplesBy = new TreeMap<>();
   private final double takenShare;
 
   Timeline(Curve measured, List<Trace.Sample> samples, Gauge.Pace gauge) {
@@ -24,6 +25,7 @@ public final class Timeline {
     NavigableMap<Long, Double> paceFromNs = new TreeMap<>();
     Trace.Sample first = samples.get(0);
     cpuSecondsBy.put(0.0, first.cpuSeconds());
+    samplesBy.put(0.0, first);
     double othersSoFar = 0;
     double taken = 0;
     for (int i = 1; i < samples.size(); i++) {
@@ -47,6 +49,7 @@ public final class Timeline {
       double[] cpu = last.getValue().clone();
       Arrays.setAll(cpu, k -> cpu[k] + speed * (to.cpuSeconds()[k] - from.cpuSeconds()[k]));
       cpuSecondsBy.put(last.getKey() + pace * seconds, cpu);
+      samplesBy.put(cpuSecondsBy.lastKey(), to);
     }
     even = measured.retimed(ns -> paceFromNs.floorEntry(ns).getValue());
     takenShare = taken / measured.lengthSeconds();
@@ -63,6 +66,21 @@ public final class Timeline {
   /** The share of the run that other processes took from it. */
   public double takenShare() {
     return takenShare;
+  }
+
+  /** Until the last sample before a moment of {@link #curve}. */
+  public Spent spentUntil(double seconds) {
+    return Spent.between(
+        samplesBy.firstEntry().getValue(), samplesBy.floorEntry(seconds).getValue());
+  }
+
+  /** Uncorrected, and infinite if no such thread ran. */
+  public double secondsUntilFirstRun(Threads kind) {
+    return samplesBy.values().stream()
+        .filter(sample -> sample.cpuSeconds()[kind.ordinal()] > 0)
+        .mapToDouble(sample -> (sample.ns() - measured.launchNs()) / 1e9)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Between two moments of {@link #curve}. */
@@ -86,9 +104,9 @@ public final class Timeline {
   }
 
   private static double[] busySeconds(Trace.Sample from, Trace.Sample to) {
-    double[] busy = new double[from.idleSeconds().length];
+    double[] busy = new double[from.cores().idle().length];
     double seconds = (to.ns() - from.ns()) / 1e9;
-    Arrays.setAll(busy, core -> seconds - (to.idleSeconds()[core] - from.idleSeconds()[core]));
+    Arrays.setAll(busy, core -> seconds - (to.cores().idle()[core] - from.cores().idle()[core]));
     return busy;
   }
 }

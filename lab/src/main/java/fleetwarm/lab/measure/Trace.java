@@ -2,7 +2,6 @@ package fleetwarm.lab.measure;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -18,10 +17,9 @@ public final class Trace {
    *
    * @param cpuSeconds by the ordinal of {@link Threads}
    * @param waitedSeconds for how long its threads were ready to run, and had no core
-   * @param idleSeconds of each core
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Sample(long ns, double[] cpuSeconds, double waitedSeconds, double[] idleSeconds) {}
+  record Sample(long ns, double[] cpuSeconds, double waitedSeconds, Usage.CoreTimes cores) {}
 
   private final Instance instance;
   private final Cores cores;
@@ -36,7 +34,7 @@ public final class Trace {
 
     samples.add(
         new Sample(
-            instance.curve().launchNs(), new double[Threads.values().length], 0, idleSeconds()));
+            instance.curve().launchNs(), new double[Threads.values().length], 0, Usage.of(cores)));
     Load.inBackground(this::follow);
   }
 
@@ -70,10 +68,6 @@ public final class Trace {
 
     samples.add(
         new Sample(
-            System.nanoTime(), threads.secondsByKind(), threads.waitedSeconds(), idleSeconds()));
-  }
-
-  private double[] idleSeconds() {
-    return Arrays.copyOf(Usage.idleSeconds(cores.numbers()), cores.count());
+            System.nanoTime(), threads.secondsByKind(), threads.waitedSeconds(), Usage.of(cores)));
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /** What the operating system says of a live process. */
@@ -30,18 +29,31 @@ final class Usage {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
   }
 
-  /** The time for which each of these cores has had nothing to do. */
-  static double[] idleSeconds(List<Integer> cores) {
-    double[] seconds = new double[cores.size()];
+  /**
+   * Seconds since the machine started.
+   *
+   * @param idle for which each core has had nothing to do
+   * @param disk that part of it all in which a thread waited for a disk
+   * @param network in soft interrupts
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record CoreTimes(double[] idle, double disk, double network) {}
+
+  static CoreTimes of(Cores cores) {
+    double[] idle = new double[cores.count()];
+    double disk = 0;
+    double network = 0;
     for (String line : read(Path.of("/proc/stat")).split("\n", -1)) {
-      String[] fields = line.split(" ", 7);
-      for (int i = 0; i < seconds.length; i++) {
-        if (fields[0].equals("cpu" + cores.get(i))) {
-          seconds[i] = (Long.parseLong(fields[4]) + Long.parseLong(fields[5])) / 100.0;
+      String[] fields = line.split(" ", 9);
+      for (int i = 0; i < cores.numbers().size(); i++) {
+        if (fields[0].equals("cpu" + cores.numbers().get(i))) {
+          idle[i] = (Long.parseLong(fields[4]) + Long.parseLong(fields[5])) / 100.0;
+          disk += Long.parseLong(fields[5]) / 100.0;
+          network += Long.parseLong(fields[7]) / 100.0;
         }
       }
     }
-    return seconds;
+    return new CoreTimes(idle, disk, network);
   }
 
   static Optional<String> status(long pid, String field) {

@@ -1,14 +1,17 @@
 package fleetwarm.lab.report;
 
 import com.google.gson.JsonObject;
+import fleetwarm.lab.measure.Spent;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Oddity;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one instance of a rollout was, and how it did.
  *
+ * @param course null unless it had a core to itself
  * @param statistics what it wrote for {@code --stats}
  * @param failure null if it answered every request rightly and ended cleanly
  */
@@ -16,6 +19,7 @@ public record Life(
     Role role,
     Setup setup,
     Timing timing,
+    @Nullable Course course,
     long answersChecked,
     double peakResidentMb,
     double compilerCpuSeconds,
@@ -46,6 +50,19 @@ public record Life(
    * @param steadySpeed requests a second at the end of its run
    */
   public record ByOwnSpeed(double steadySpeed, double secondsToFullSpeed, double lostSeconds) {}
+
+  /**
+   * Where its time went, uncorrected.
+   *
+   * @param agentSeconds from its launch until a thread of fleetwarm's ran
+   * @param warmUp until it held its own steady speed; null if it never did
+   */
+  public record Course(
+      double agentSeconds,
+      double firstAnswerSeconds,
+      @Nullable Spent warmUp,
+      Spent whileTimed,
+      Map<String, Double> cpuSecondsByThread) {}
 
   /**
    * When it was launched, and how fast it was from then on.

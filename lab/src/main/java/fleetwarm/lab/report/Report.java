@@ -57,6 +57,7 @@ public final class Report {
     Files.createDirectories(folder);
     Files.writeString(folder.resolve("results.json"), results.toJson());
     Summary summary = new Summary(results);
+    Phases phases = new Phases(results);
     Plots plots = new Plots(results);
     List<String> failures =
         Stream.concat(
@@ -81,6 +82,9 @@ public final class Report {
                 + html(summary.byOwnSpeed())
                 + html(summary.besideControls())
                 + html(summary.coresSaved())
+                + html(phases.ends())
+                + html(phases.uses())
+                + html(phases.slowest())
                 + html(summary.groups())
                 + html(summary.refusals())));
 
@@ -90,6 +94,9 @@ public final class Report {
             summary.byOwnSpeed(),
             summary.besideControls(),
             summary.coresSaved(),
+            phases.ends(),
+            phases.uses(),
+            phases.slowest(),
             summary.groups(),
             summary.refusals(),
             summary.fleet())) {

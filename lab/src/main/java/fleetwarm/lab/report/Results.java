@@ -29,13 +29,19 @@ public record Results(
     List<Life> lives) {
   /**
    * The saved publishes that were fetched by name after the rollout, and what was wrong with them.
+   *
+   * @param savedSeconds for each seeder, when in the rollout each of its publishes was saved
    */
-  public record Audit(long fetched, List<String> problems) {
-    public static final Audit NONE = new Audit(0, List.of());
+  public record Audit(List<List<Double>> savedSeconds, List<String> problems) {
+    public static final Audit NONE = new Audit(List.of(), List.of());
+
+    public long fetched() {
+      return savedSeconds.stream().mapToLong(List::size).sum();
+    }
 
     Audit and(Audit other) {
       return new Audit(
-          fetched + other.fetched,
+          Stream.concat(savedSeconds.stream(), other.savedSeconds.stream()).toList(),
           Stream.concat(problems.stream(), other.problems.stream()).toList());
     }
   }
@@ -57,7 +63,10 @@ public record Results(
   public static Results read(Path file) throws IOException {
     try {
       Results results = GSON.fromJson(Files.readString(file), Results.class);
-      if (results == null || results.lives() == null || results.audit() == null) {
+      if (results == null
+          || results.lives() == null
+          || results.audit() == null
+          || results.audit().savedSeconds() == null) {
         throw new JsonParseException("it lacks instances or an audit");
       }
       return results;

@@ -26,5 +26,6 @@ interface Fleet {
       throws IOException, InterruptedException;
 
   /** Asks the cache for each publish that this fleet's instances were told is saved. */
-  Results.Audit audit(Cache cache, List<Run> runs) throws IOException, InterruptedException;
+  Results.Audit audit(Cache cache, List<Run> runs, Clock clock)
+      throws IOException, InterruptedException;
 }

@@ -4,6 +4,7 @@ import fleetwarm.client.Address;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.lab.measure.Cache;
 import fleetwarm.lab.report.Results;
+import fleetwarm.lab.support.Background;
 import fleetwarm.lab.support.Scratch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.FleetKey;
@@ -13,7 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** The files in which seeders list their saved publishes, and the check that the cache has each. */
 final class Receipts {
@@ -22,31 +29,57 @@ final class Receipts {
 
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
   private static final int RETRY_MS = 200;
+  private static final int WATCH_MS = 250;
+  private static final int ASKERS = 6;
 
   private final Scratch scratch;
-  private final List<Path> files = new ArrayList<>();
+
+  /** For each file, the Unix milliseconds at which each of its sizes was first seen. */
+  private final Map<Path, NavigableMap<Long, Long>> files = new LinkedHashMap<>();
 
   Receipts(Scratch scratch) {
     this.scratch = scratch;
+    var unused =
+        Executors.newSingleThreadScheduledExecutor(Receipts::daemon)
+            .scheduleWithFixedDelay(this::noteSizes, 0, WATCH_MS, TimeUnit.MILLISECONDS);
   }
 
   /** For the JVM of one more seeder. */
-  String newOption() throws IOException {
+  synchronized String newOption() throws IOException {
     Path file = scratch.newFile(".receipts");
-    files.add(file);
+    files.put(file, new TreeMap<>());
     return "-Dfleetwarm.receipts=" + file;
   }
 
   /** Takes the number of saved publishes that the seeders' statistics give. */
-  Results.Audit audit(Cache cache, long reported) throws IOException, InterruptedException {
+  synchronized Results.Audit audit(Cache cache, long reported, Clock clock)
+      throws IOException, InterruptedException {
     List<String> receipts = new ArrayList<>();
-    for (Path file : files) {
-      receipts.addAll(Files.readAllLines(file));
+    List<List<Double>> savedSeconds = new ArrayList<>();
+    for (var file : files.entrySet()) {
+      List<String> lines = Files.readAllLines(file.getKey());
+      receipts.addAll(lines);
+      if (!lines.isEmpty()) {
+        savedSeconds.add(writtenAt(lines, file.getValue(), clock));
+      }
     }
     List<String> problems = new ArrayList<>();
     if (receipts.size() < reported) {
       problems.add("seeders saved " + reported + " publishes, but named only " + receipts.size());
     }
+    List<Background<List<String>>> askers = new ArrayList<>();
+    for (int i = 0; i < ASKERS; i++) {
+      List<String> part =
+          receipts.subList(receipts.size() * i / ASKERS, receipts.size() * (i + 1) / ASKERS);
+      askers.add(new Background<>("audit", () -> findLost(cache, part)));
+    }
+    Background.awaitAll(askers).forEach(problems::addAll);
+    return new Results.Audit(savedSeconds, problems);
+  }
+
+  private static List<String> findLost(Cache cache, List<String> receipts)
+      throws InterruptedException {
+    List<String> problems = new ArrayList<>();
     try (var admin =
         new CacheAdmin(
             Address.parseList(cache.addresses()), FleetKey.read(cache.keyFile()), FETCH_TIMEOUT)) {
@@ -58,7 +91,29 @@ final class Receipts {
     } catch (IOException e) {
       problems.add("the cache cannot be asked for saved entries: " + e.getMessage());
     }
-    return new Results.Audit(receipts.size(), problems);
+    return problems;
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(work, "receipts");
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  private synchronized void noteSizes() {
+    files.forEach(
+        (file, seen) -> seen.putIfAbsent(file.toFile().length(), System.currentTimeMillis()));
+  }
+
+  static List<Double> writtenAt(List<String> lines, NavigableMap<Long, Long> sizes, Clock clock) {
+    List<Double> seconds = new ArrayList<>();
+    long size = 0;
+    for (String line : lines) {
+      size += line.length() + 1;
+      Map.Entry<Long, Long> seen = sizes.ceilingEntry(size);
+      seconds.add(seen == null ? clock.now() : clock.at(seen.getValue()));
+    }
+    return seconds;
   }
 
   /** It asks again only while the cache cannot say. An answer of "absent" is final. */

@@ -79,13 +79,14 @@ final class Rollout {
     cores.stepAside();
     Share share = new Share(plan, fleet, cores, workspace);
     if (given != null) {
-      share.roll(given, seedAndSetClock(share, given));
+      Clock clock = seedAndSetClock(share, given);
+      share.roll(given, clock);
       runs.addAll(share.finish());
-      audit = fleet.audit(given, runs);
+      audit = fleet.audit(given, runs, clock);
     } else {
       Nodes nodes = Nodes.start(workspace.scratch(), nodeOptions.nodes);
-      rollOnOwnNodes(share, nodes);
-      audit = fleet.audit(nodes.cache(), runs);
+      Clock clock = rollOnOwnNodes(share, nodes);
+      audit = fleet.audit(nodes.cache(), runs, clock);
       nodes.killAll();
     }
     System.out.println("Timing cache-free twins");
@@ -116,7 +117,7 @@ final class Rollout {
     return cores;
   }
 
-  private void rollOnOwnNodes(Share share, Nodes nodes) throws IOException, InterruptedException {
+  private Clock rollOnOwnNodes(Share share, Nodes nodes) throws IOException, InterruptedException {
     double cpuSecondsBefore = nodes.cpuSeconds();
     Clock clock = seedAndSetClock(share, nodes.cache());
     var schedule = FaultSchedule.start(nodeOptions.faults(), nodes, clock);
@@ -124,6 +125,7 @@ final class Rollout {
     marks.addAll(schedule.await());
     runs.addAll(share.finish());
     nodeCpuSeconds = nodes.cpuSeconds() - cpuSecondsBefore;
+    return clock;
   }
 
   private Clock seedAndSetClock(Share share, Cache cache) throws IOException, InterruptedException {

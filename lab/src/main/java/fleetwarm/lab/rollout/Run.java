@@ -3,15 +3,18 @@ package fleetwarm.lab.rollout;
 import com.google.gson.JsonPrimitive;
 import fleetwarm.lab.measure.Curve;
 import fleetwarm.lab.measure.Outcome;
+import fleetwarm.lab.measure.Threads;
+import fleetwarm.lab.measure.Timeline;
 import fleetwarm.lab.report.Life;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's finished run, yet to be judged by the full speed of cache-free ones.
  *
  * @param sharers the busy instances on its core, itself included
- * @param curve its outcome's, corrected for drift if it had a core to itself
+ * @param timeline null unless it had a core to itself
  */
 record Run(
     Life.Role role,
@@ -19,10 +22,10 @@ record Run(
     double launchSeconds,
     int sharers,
     Outcome outcome,
-    Curve curve) {
+    @Nullable Timeline timeline) {
   Life judge(List<Run> cacheFree) {
     double fullSpeed = fullSpeedOfACore(cacheFree) / sharers;
-
+    Curve curve = curve();
     Curve.Start start = curve.start(fullSpeed);
     Curve.Start own = curve.start(curve.steadySpeed());
     int[] percents =
@@ -50,11 +53,26 @@ record Run(
             start.lostSeconds(),
             new Life.ByOwnSpeed(curve.steadySpeed(), own.secondsToFullSpeed(), own.lostSeconds()),
             percents),
+        timeline == null ? null : course(timeline, own.secondsToFullSpeed()),
         outcome.answersChecked(),
         outcome.peakResidentMb(),
         outcome.compilerSeconds(),
         outcome.statistics(),
         outcome.failure());
+  }
+
+  /** Corrected for drift, if that is known. */
+  private Curve curve() {
+    return timeline == null ? outcome.curve() : timeline.curve();
+  }
+
+  private Life.Course course(Timeline run, double warmUpSeconds) {
+    return new Life.Course(
+        run.secondsUntilFirstRun(Threads.OURS),
+        run.uncorrected().secondsToFirstAnswer(),
+        Double.isFinite(warmUpSeconds) ? run.spentUntil(warmUpSeconds) : null,
+        run.spentUntil(Double.POSITIVE_INFINITY),
+        outcome.cpuSecondsByThread());
   }
 
   private boolean wasChosen() {
@@ -67,6 +85,9 @@ record Run(
     List<Run> alike =
         cacheFree.stream().filter(run -> run.member.variant().label().equals(label)).toList();
     return (alike.isEmpty() ? cacheFree : alike)
-        .stream().mapToDouble(run -> run.curve.steadySpeed() * run.sharers).average().orElseThrow();
+        .stream()
+            .mapToDouble(run -> run.curve().steadySpeed() * run.sharers)
+            .average()
+            .orElseThrow();
   }
 }

@@ -1,24 +1,25 @@
 package fleetwarm.lab.rollout;
 
 import fleetwarm.lab.measure.Cores;
-import fleetwarm.lab.measure.Curve;
 import fleetwarm.lab.measure.Gauge;
 import fleetwarm.lab.measure.Instance;
+import fleetwarm.lab.measure.Timeline;
 import fleetwarm.lab.measure.Trace;
 import fleetwarm.lab.services.Workspace;
 import fleetwarm.lab.support.Background;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cores of a share, to which instances are dealt in turn. If no two busy ones share a core,
  * each core has a gauge, and runs are corrected for drift.
  */
 final class Seats {
-  /** An instance's curve, once its timing has ended. */
+  /** An instance's timeline, once its timing has ended. It has none on a shared core. */
   interface Recording {
-    Curve curve() throws IOException, InterruptedException;
+    @Nullable Timeline timeline() throws IOException, InterruptedException;
   }
 
   private final List<Cores> cores;
@@ -43,10 +44,10 @@ final class Seats {
   /** Takes an instance that has just been launched on the core of this slot. */
   Recording follow(int slot, Instance instance) {
     if (gauges.isEmpty()) {
-      return instance::curve;
+      return () -> null;
     }
     Trace trace = new Trace(instance, core(slot));
-    return () -> trace.end(gauges.get(slot % cores.size())).curve();
+    return () -> trace.end(gauges.get(slot % cores.size()));
   }
 
   /** How many of so many busy instances are on the core of this slot. */

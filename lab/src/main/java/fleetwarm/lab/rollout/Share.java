@@ -84,7 +84,7 @@ final class Share {
               one.launchSeconds,
               one.sharers,
               outcome,
-              one.recording.curve()));
+              one.recording.timeline()));
     }
     return runs;
   }
@@ -154,7 +154,7 @@ final class Share {
               0,
               seats.sharers(i, members.size()),
               outcomes.get(i),
-              recordings.get(i).curve()));
+              recordings.get(i).timeline()));
     }
     return runs;
   }

@@ -63,7 +63,7 @@ final class SmallFleet implements Fleet {
 
   /** {@code lab faults} checks the small runtime's publishes. */
   @Override
-  public Results.Audit audit(Cache cache, List<Run> runs) {
+  public Results.Audit audit(Cache cache, List<Run> runs, Clock clock) {
     return Results.Audit.NONE;
   }
 

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** A fleet of stock JVMs. Only those that may seed hold a key that can publish. */
@@ -43,9 +44,26 @@ final class StockFleet implements Fleet {
     fleetwarmOptions = jvms.fleetwarmOptions();
     receipts = new Receipts(jvm.scratch());
     Oracle oracle = jvms.oracle(workspace);
-    for (Member.Variant variant : members.stream().map(Member::variant).distinct().toList()) {
+    List<Member.Variant> variants = members.stream().map(Member::variant).distinct().toList();
+    Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors());
+    List<Background<Checked>> checks = new ArrayList<>();
+    for (Member.Variant variant : variants) {
       Job job = sample.job(workspace, size, variant.traffic(), variant.oddity(), variant.build());
-      byVariant.put(variant, oracle.check(job));
+      cores.acquire();
+      checks.add(new Background<>("oracle", () -> check(job, oracle, cores)));
+    }
+    List<Checked> checked = Background.awaitAll(checks);
+    for (int i = 0; i < variants.size(); i++) {
+      byVariant.put(variants.get(i), checked.get(i));
+    }
+  }
+
+  private static Checked check(Job job, Oracle oracle, Semaphore cores)
+      throws IOException, InterruptedException {
+    try {
+      return oracle.check(job);
+    } finally {
+      cores.release();
     }
   }
 
@@ -88,13 +106,14 @@ final class StockFleet implements Fleet {
   }
 
   @Override
-  public Results.Audit audit(Cache cache, List<Run> runs) throws IOException, InterruptedException {
+  public Results.Audit audit(Cache cache, List<Run> runs, Clock clock)
+      throws IOException, InterruptedException {
     double reported =
         runs.stream()
             .mapToDouble(run -> run.outcome().statistic("published_saved"))
             .filter(Double::isFinite)
             .sum();
-    return receipts.audit(cache, (long) reported);
+    return receipts.audit(cache, (long) reported, clock);
   }
 
   private Jvm seeder(Cores core) throws IOException {

@@ -20,7 +20,7 @@ final class TimelineTest {
   private static Timeline run(Second... seconds) {
     int[] served = new int[seconds.length * Curve.TICKS_A_SECOND];
     List<Trace.Sample> samples = new ArrayList<>();
-    samples.add(new Trace.Sample(0, new double[Threads.values().length], 0, new double[1]));
+    samples.add(new Trace.Sample(0, new double[Threads.values().length], 0, idle(0)));
     for (int i = 0; i < seconds.length; i++) {
       Second second = seconds[i];
       int inATick = (int) Math.round(10 * second.service * second.speed);
@@ -29,13 +29,18 @@ final class TimelineTest {
       double[] cpu = last.cpuSeconds().clone();
       cpu[Threads.SERVICE.ordinal()] += second.service;
       cpu[Threads.C2.ordinal()] += second.c2;
-      double[] idle = {last.idleSeconds()[0] + second.idle};
+      var idle = idle(last.cores().idle()[0] + second.idle);
       samples.add(
           new Trace.Sample(
               last.ns() + 1_000_000_000, cpu, last.waitedSeconds() + second.waited, idle));
     }
     return new Timeline(
         new Curve(0, served, 1), samples, (ns, weights) -> seconds[(int) (ns / 1e9)].speed);
+  }
+
+  /** A quarter of all idle time is for the disk. */
+  private static Usage.CoreTimes idle(double seconds) {
+    return new Usage.CoreTimes(new double[] {seconds}, seconds / 4, 0);
   }
 
   private static double unserved(Timeline run) {
@@ -56,6 +61,24 @@ final class TimelineTest {
 
     assertThat(unserved(run)).isCloseTo(0, within(CLOSE));
     assertThat(run.takenShare()).isCloseTo(0.125, within(CLOSE));
+  }
+
+  @Test
+  void spentUntil_onASlowCore_dividesTheUncorrectedTimeAmongItsUses() {
+    Timeline run =
+        run(new Second(0, 0, 1, 0, 0.5), new Second(0.25, 0.5, 0, 0, 0.5), STEADY, STEADY);
+
+    Spent spent = run.spentUntil(1);
+
+    assertThat(spent.seconds()).isEqualTo(2);
+    assertThat(spent.coreSeconds())
+        .containsEntry("computing: service", 0.25)
+        .containsEntry("computing: C2", 0.5)
+        .containsEntry("waiting for the disk", 0.25)
+        .containsEntry("waiting for requests, timers or the cache", 0.75)
+        .containsEntry("waiting while others have the core", 0.25);
+    assertThat(run.secondsUntilFirstRun(Threads.C2)).isEqualTo(2);
+    assertThat(run.secondsUntilFirstRun(Threads.OURS)).isInfinite();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import fleetwarm.lab.measure.Spent;
 import fleetwarm.lab.report.Life.Role;
 import fleetwarm.lab.services.Mix;
 import fleetwarm.lab.services.Oddity;
@@ -12,7 +13,9 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,11 +41,33 @@ final class ReportTest {
         role,
         new Life.Setup(1, Mix.RETAIL, Oddity.NONE, false, 10_000, false),
         new Life.Timing(0, sharers, 1000, lost + 1, lost, own, new int[] {0, 50, 100, 100}),
+        course(lost),
         7,
         Double.NaN,
         1,
         statistics,
         failure);
+  }
+
+  /** It is at full speed a second after it has lost so much, all of which went to C2. */
+  private static Life.Course course(double lost) {
+    Spent spent = new Spent(lost + 1, Map.of("computing: C2", lost), 0);
+    return new Life.Course(0.1, 0.5, Double.isFinite(lost) ? spent : null, spent, Map.of());
+  }
+
+  @Test
+  void phases_withOneOfTenNeverWarm_showItAsTheTailAndLeaveItOutOfTheMeans() {
+    Life[] lives = new Life[10];
+    Arrays.setAll(lives, i -> life(Role.NEW, 1, i == 0 ? Double.POSITIVE_INFINITY : i, 0, null));
+    Phases phases = new Phases(share(0, lives));
+
+    assertThat(phases.ends())
+        .contains(
+            List.of("its own steady speed", "6.00", "10.00", "infinite", "infinite"),
+            List.of("the pack is complete", "infinite", "infinite", "infinite", "infinite"));
+    assertThat(phases.uses()).contains(List.of("computing: C2", "5.00", "-", "-"));
+    assertThat(phases.slowest().stream().skip(1).map(row -> row.get(1)))
+        .startsWith("infinite", "10.0");
   }
 
   private static Results share(int number, Life... lives) {
@@ -137,7 +162,8 @@ final class ReportTest {
   @Test
   void write_withALostEntryInOneShare_fails() throws Exception {
     Life fine = life(Role.NEW, 1, 1, 0, null);
-    var audit = new Results.Audit(3, List.of("this saved entry is lost: ab cd"));
+    var audit =
+        new Results.Audit(List.of(List.of(1.0)), List.of("this saved entry is lost: ab cd"));
     var lossy = new Results("plan", 2, List.of(1), List.of(), Double.NaN, audit, List.of(fine));
     Results all =
         Results.merge(

@@ -74,7 +74,7 @@ final @PinsCores class RolloutIT {
       String receipt = Hash.of(new byte[1]) + " " + Hash.of(new byte[2]);
       Files.writeString(Path.of(receipts.newOption().split("=", 2)[1]), receipt + "\n");
 
-      assertThat(receipts.audit(Nodes.start(scratch, 1).cache(), 2).problems())
+      assertThat(receipts.audit(Nodes.start(scratch, 1).cache(), 2, new Clock(0)).problems())
           .containsExactly(
               "seeders saved 2 publishes, but named only 1",
               "this saved entry is lost: " + receipt);
