@@ -52,6 +52,7 @@ final class CompilePlan {
   private static final long UNTRACED_NS = 2_000_000_000L;
 
   private static final long QUIET_NS = 200_000_000L;
+  private static final long EARLY_NS = 1_000_000_000;
   private static final long COUNT_NS = 500_000_000;
 
   /** With fewer lukewarm methods of its own, most calls of the JDK's are the agent's. */
@@ -75,6 +76,7 @@ final class CompilePlan {
     int firstCompileId;
     int tries;
     int requests;
+    long heatWhenEarly;
     boolean isInherited;
 
     Notes(long id) {
@@ -109,6 +111,9 @@ final class CompilePlan {
   /** The warmest comes last. */
   private final List<Long> lukewarm = new ArrayList<>();
 
+  /** Those of them whose profiles are still too thin, in the order of their turns. */
+  private final List<Long> early = new ArrayList<>();
+
   private List<Notes> allNotes = new ArrayList<>();
   private LongMap<Notes> notesById = new LongMap<>();
   private HottestFirst hottest = new HottestFirst();
@@ -118,12 +123,14 @@ final class CompilePlan {
   private boolean hasInherited;
   private boolean hasInheritedEnough;
   private boolean hasHeard;
+  private boolean looksAgain;
   private int untraced;
   private int looksForUntraced;
   private long startNs;
   private long busyNs;
   private long nextSweepNs;
   private long nextCountNs;
+  private long earlyNs;
 
   /**
    * Follow it with {@link #startOver}.
@@ -147,6 +154,11 @@ final class CompilePlan {
   /** Whether an heir has seen the service call its lukewarm methods as only traffic does. */
   boolean hasSeenTraffic() {
     return disuse.hasSeenEnough();
+  }
+
+  /** From the first of the hottest methods to the end of the sweep. */
+  boolean hasMuchToCompile() {
+    return stage == Stage.PROFILING ? hasInherited : stage != Stage.OPENING && stage != Stage.DONE;
   }
 
   boolean hasHottest() {
@@ -320,14 +332,20 @@ final class CompilePlan {
     if (stage == Stage.LUKEWARM && !lukewarm.isEmpty()) {
       if (hurries || pace.allows(nowNs, cpuNs)) {
         countCalls(jit, nowNs);
-        askForLukewarm(jit);
+        askForLukewarm(jit, nowNs);
         busyNs = nowNs;
+      }
+    } else if (stage == Stage.LUKEWARM && !early.isEmpty()) {
+      while (!early.isEmpty() && (hurries || nowNs - earlyNs >= EARLY_NS)) {
+        lukewarm.add(early.removeLast());
       }
     } else if (awaitsQuiet(nowNs) || !(hurries || jit.mayList())) {
       return;
     } else if (hurries && askForHot(jit)) {
       busyNs = nowNs;
-    } else if (stage != Stage.LUKEWARM && findLukewarm(jit)) {
+    } else if ((stage != Stage.LUKEWARM || looksAgain) && findLukewarm(jit)) {
+      // An heir's first list is made before its new methods have had their calls.
+      looksAgain = stage != Stage.LUKEWARM && jit.isHeir();
       stage = Stage.LUKEWARM;
     } else {
       stage = Stage.DONE;
@@ -366,6 +384,7 @@ final class CompilePlan {
       ofTheService += method.isOfTheJdk() ? 0 : 1;
     }
     lukewarm.clear();
+    early.clear();
     while (!found.isEmpty()) {
       Method method = found.removeLast();
       if ((ofTheService >= MANY_METHODS || !method.isOfTheJdk())
@@ -377,17 +396,31 @@ final class CompilePlan {
     return !lukewarm.isEmpty();
   }
 
-  /** Passes over what other seeders have published meanwhile, and what an heir still waits for. */
-  private void askForLukewarm(Jit jit) {
+  /** Passes over what other seeders have published meanwhile. */
+  private void askForLukewarm(Jit jit, long nowNs) {
     for (int left = jit.isHeir() ? HEIRS_BATCH : BATCH; left > 0 && !lukewarm.isEmpty(); ) {
       int next = lukewarm.size() - 1 - jit.pick(lukewarm.size());
       Method method = jit.method(lukewarm.get(next));
-      if (method != null && (hurries || !jit.isTooEarlyFor(method.id())) && takeOn(method, jit)) {
+      if (method != null && !hurries && isStillLearning(method, jit)) {
+        early.add(method.id());
+        earlyNs = nowNs;
+      } else if (method != null && takeOn(method, jit)) {
         left--;
       }
       // Only now, as a redefinition may end the above.
       lukewarm.remove(next);
     }
+  }
+
+  /** An heir waits for a changed or new method's profile, unless that has stopped growing. */
+  private boolean isStillLearning(Method method, Jit jit) {
+    if (!method.lacksCode() || !jit.isTooEarlyFor(method.id())) {
+      return false;
+    }
+    Notes notes = notesOf(method);
+    boolean hasGrown = method.heat() > notes.heatWhenEarly;
+    notes.heatWhenEarly = method.heat();
+    return hasGrown;
   }
 
   /** Tells whether the method is this seeder's to compile. */
@@ -491,6 +524,7 @@ final class CompilePlan {
       notes.requests = 0;
     }
     lukewarm.clear();
+    early.clear();
     disuse = new Disuse();
   }
 

@@ -121,6 +121,36 @@ class CompilePlanTest {
   }
 
   @Test
+  void heir_isNotDone_untilItsChangedAndNewMethodsHaveEntries() {
+    RecordedJit jit = afterAWait("300 0 5\n300 0 5\n100 0 5");
+    jit.isHeir = true;
+    jit.tooEarly.add(2L);
+
+    for (int i = 0; i < 100; i++) {
+      jit.get(2).line[0]++;
+      jit.runFor(100);
+    }
+    assertThat(jit.plan.stage()).isEqualTo(Stage.LUKEWARM);
+    assertThat(jit.entries).containsExactly(1L);
+    jit.get(3).line[0] = 300;
+    jit.tooEarly.clear();
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void heir_waitsForNoProfileThatHasStoppedGrowing() {
+    RecordedJit jit = afterAWait("300 0 5");
+    jit.isHeir = true;
+    jit.tooEarly.add(1L);
+
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(1L);
+  }
+
+  @Test
   void lukewarm_thatAnotherSeederHasPublished_isLeftOut() {
     RecordedJit jit = afterAWait("300 0 5\n400 0 5\n100 0 5");
     jit.publishedByOthers.add(1L);

@@ -51,6 +51,7 @@ final class RecordedJit implements Jit {
 
   final Set<Long> inlinable = new HashSet<>();
   final Set<Long> publishedByOthers = new HashSet<>();
+  final Set<Long> tooEarly = new HashSet<>();
   Phase phase = Phase.OPENING;
   boolean isHeir;
   double busyCores;
@@ -174,7 +175,7 @@ final class RecordedJit implements Jit {
 
   @Override
   public boolean isTooEarlyFor(long id) {
-    return false;
+    return tooEarly.contains(id);
   }
 
   @Override
