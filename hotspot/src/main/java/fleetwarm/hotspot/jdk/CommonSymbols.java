@@ -90,7 +90,11 @@ public class CommonSymbols {
       "_ZN13CompileBroker17_c1_compile_queueE";
   public static final String COMPILE_BROKER_C2_COMPILE_QUEUE =
       "_ZN13CompileBroker17_c2_compile_queueE";
+  public static final String COMPILE_BROKER_C2_COUNT = "_ZN13CompileBroker9_c2_countE";
   public static final String COMPILE_BROKER_COMPILATION_ID = "_ZN13CompileBroker15_compilation_idE";
+  public static final String COMPILE_BROKER_COMPILER2_LOGS = "_ZN13CompileBroker15_compiler2_logsE";
+  public static final String COMPILE_BROKER_COMPILER2_OBJECTS =
+      "_ZN13CompileBroker18_compiler2_objectsE";
   public static final String COMPILE_BROKER_COMPILERS = "_ZN13CompileBroker10_compilersE";
   public static final String COMPILE_BROKER_SHOULD_BLOCK = "_ZN13CompileBroker13_should_blockE";
   public static final String COMPILE_BROKER_SHOULD_COMPILE_NEW_JOBS =

@@ -76,7 +76,8 @@ final class Hooks {
 
     requireUse(Symbols.find(Unexported.CI_ENV_COMPILE_ID), LOAD_FIELD | Unpublished.ENV_TASK << 24);
     compileInBackground();
-    detours.redirect(Hook.NEXT_TASK, Holds.aroundCompiles(Detours.callee(Hook.NEXT_TASK), open));
+    long next = Holds.aroundCompiles(Detours.callee(Hook.NEXT_TASK), open);
+    detours.redirect(Hook.NEXT_TASK, LargeCompiles.endingTurns(next, key));
     new Corrections(detours, key).install();
     markClassBases();
     noteLookalikes();
@@ -141,6 +142,7 @@ final class Hooks {
     p.mark(same);
 
     append(p, trace, Trace.STEP_COUNT, method, p.load(parser, Unpublished.PARSE_BCI, 4));
+    LargeCompiles.awaitTurn(p, trace);
     p.mark(go);
     p.give(p.call(original, parser));
     return p.finish();

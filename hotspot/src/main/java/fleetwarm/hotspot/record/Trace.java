@@ -42,6 +42,9 @@ final class Trace {
   /** Not 0 if C2 has turned a loop into one over vectors. */
   static final int HAS_VECTORS = 160;
 
+  /** Not 0 if it has the turn of {@link LargeCompiles}. */
+  static final int HAS_TURN = 168;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
   static final int REFERENCES = 176;
 

@@ -145,10 +145,11 @@ final class CompileReader implements Runnable {
       return;
     }
     try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null, heir);
-        Tap tap = openTap()) {
+        Tap tap = openTap();
+        ExtraCompilers extra = new ExtraCompilers()) {
       opened = tap;
       Receivers.install();
-      read(tap, profiling);
+      read(tap, profiling, extra);
     } catch (OutOfMemoryError e) {
       starved = true;
     } catch (RuntimeException | LinkageError e) {
@@ -175,7 +176,7 @@ final class CompileReader implements Runnable {
     return new Tap();
   }
 
-  private void read(Tap tap, Profiling profiling) {
+  private void read(Tap tap, Profiling profiling, ExtraCompilers extra) {
     Session session = new Session(setup, loaders, new Places(), new Cuts());
     try {
       Probe.run(tap, session, setup.log());
@@ -194,6 +195,7 @@ final class CompileReader implements Runnable {
         takeRequests(profiling);
         try {
           advance(session, profiling);
+          extra.follow(heir.hasWaited() && plan.hasMuchToCompile());
           if (hasFinished(classes)) {
             return;
           }
@@ -203,6 +205,7 @@ final class CompileReader implements Runnable {
           if (!classes.glance()) {
             tap.close();
             profiling.close();
+            extra.close();
             watchUntilTheEnd(classes);
           } else if (hasRecord) {
             lastNs = System.nanoTime();

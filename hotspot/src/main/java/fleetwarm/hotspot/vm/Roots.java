@@ -32,6 +32,13 @@ public final class Roots {
         : Raw.UNSAFE.getUncompressedObject(handle & ~Unpublished.HANDLE_KIND);
   }
 
+  /** A global JNI handle, for good. */
+  public static long handleOf(Object object) {
+    Procedure p = new Procedure();
+    p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
+    return Native.run(p.finish(), object, null, 0, 0);
+  }
+
   /** A root in the form that JNI's functions take. */
   public static long asHandle(long root) {
     return root | Unpublished.HANDLE_IS_GLOBAL;

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -19,17 +18,10 @@ public final class ThreadGroups {
     Word thread = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), p.argument(0));
     p.jumpIfZero(thread, no);
     Word its = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), thread);
-    p.jumpIf(its, Test.UNEQUAL, Roots.resolve(p, Word.of(handleOf(group))), no);
+    p.jumpIf(its, Test.UNEQUAL, Roots.resolve(p, Word.of(Roots.handleOf(group))), no);
     p.give(Word.ONE);
     p.mark(no);
     p.give(Word.ZERO);
     return p.finish();
-  }
-
-  /** A global one, for good. */
-  private static long handleOf(Object object) {
-    Procedure p = new Procedure();
-    p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
-    return Native.run(p.finish(), object, null, 0, 0);
   }
 }

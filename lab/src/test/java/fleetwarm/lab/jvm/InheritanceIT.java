@@ -33,11 +33,17 @@ class InheritanceIT {
   void nextRelease_withTrueProfilesOrFalse_isSeededByAFewCallsAndRight() throws Exception {
     try (Stage stage = new Stage()) {
       String till = Stage.source("Till.java");
-      Jvm first = boot(stage.compile("first", till, BULK), "till-1", "is profiling");
+      Guest onTwoCores =
+          stage
+              .compile("first", till, BULK)
+              .withFlags("-XX:ActiveProcessorCount=2", "-Xlog:jit+thread=debug:file=jit-%p.log");
+      Jvm first = boot(onTwoCores, "till-1", "is profiling");
       first.call("Till.stockRarities", 1);
       first.call(TOTAL, 4 * Guest.HOT);
       assertThat(first.end().status()).isZero();
       assertThat(first.stat("profiles_inherited")).isZero();
+      assertThat(Files.readString(stage.box.path("jit-" + first.running().process().pid() + ".log")))
+          .contains("Added compiler thread C2 CompilerThread1");
 
       Guest second = stage.compile("second", Stage.otherForm(till), BULK);
       Jvm heir = inherit(second.withFlags("-Xlog:class+load:file=loaded-%p.log"), "till-2");
