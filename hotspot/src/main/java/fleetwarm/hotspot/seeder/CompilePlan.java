@@ -439,16 +439,25 @@ final class CompilePlan {
     return true;
   }
 
+  /** Once it is known which the service still calls, those go first. */
   private void countCalls(Jit jit, long nowNs) {
-    if (jit.isHeir() && !disuse.hasSeenEnough() && nowNs - nextCountNs >= 0) {
-      for (long id : lukewarm) {
-        Method method = jit.method(id);
-        if (method != null) {
-          disuse.count(id, method.heat(), !method.isOfTheJdk());
-        }
-      }
-      nextCountNs = nowNs + COUNT_NS;
+    if (!jit.isHeir() || disuse.hasSeenEnough() || nowNs - nextCountNs < 0) {
+      return;
     }
+    List<Long> silent = new ArrayList<>();
+    List<Long> called = new ArrayList<>();
+    for (long id : lukewarm) {
+      Method method = jit.method(id);
+      if (method != null) {
+        (disuse.count(id, method.heat(), !method.isOfTheJdk()) ? called : silent).add(id);
+      }
+    }
+    if (disuse.hasSeenEnough()) {
+      lukewarm.clear();
+      lukewarm.addAll(silent);
+      lukewarm.addAll(called);
+    }
+    nextCountNs = nowNs + COUNT_NS;
   }
 
   /** Tells whether it has asked now. */

@@ -25,11 +25,12 @@ final class Disuse {
   private long traffic;
 
   /**
-   * Hears of all the calls so far of a method that has no code of C2's.
+   * Hears of all the calls so far of a method that has no code of C2's, and tells whether it has
+   * had any since the first count.
    *
    * @param isTraffic whether only the service can have made them, and none of our threads
    */
-  void count(long method, long calls, boolean isTraffic) {
+  boolean count(long method, long calls, boolean isTraffic) {
     Count count = counts.get(method);
     if (count == null) {
       if (!hasSeenEnough()) {
@@ -39,6 +40,7 @@ final class Disuse {
       traffic += isTraffic ? calls - count.latest : 0;
       count.latest = calls;
     }
+    return count != null && calls > count.first;
   }
 
   boolean hasSeenEnough() {

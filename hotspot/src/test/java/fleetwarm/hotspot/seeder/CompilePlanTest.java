@@ -140,6 +140,18 @@ class CompilePlanTest {
   }
 
   @Test
+  void heir_sweepsFirstWhatTheServiceStillCalls() {
+    RecordedJit jit = afterAWait("400 0 5\n".repeat(999) + "300 0 5");
+    jit.isHeir = true;
+    jit.runUntil(() -> !jit.entries.isEmpty());
+
+    jit.get(1000).line[0] += Disuse.ENOUGH_CALLS;
+    finish(jit);
+
+    assertThat(jit.entries.indexOf(1000L)).isBetween(0, 500);
+  }
+
+  @Test
   void heir_waitsForNoProfileThatHasStoppedGrowing() {
     RecordedJit jit = afterAWait("300 0 5");
     jit.isHeir = true;

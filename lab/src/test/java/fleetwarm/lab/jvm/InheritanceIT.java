@@ -42,7 +42,8 @@ class InheritanceIT {
       first.call(TOTAL, 4 * Guest.HOT);
       assertThat(first.end().status()).isZero();
       assertThat(first.stat("profiles_inherited")).isZero();
-      assertThat(Files.readString(stage.box.path("jit-" + first.running().process().pid() + ".log")))
+      assertThat(
+              Files.readString(stage.box.path("jit-" + first.running().process().pid() + ".log")))
           .contains("Added compiler thread C2 CompilerThread1");
 
       Guest second = stage.compile("second", Stage.otherForm(till), BULK);
