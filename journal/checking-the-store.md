@@ -17,7 +17,7 @@ It also closed tables to stay within a number of descriptors, and a table that i
 | The same, with a check of all files before each acknowledgement (chosen) | All the cases pass. |
 | Keep appending, and verify the manifest's checksums | Not built. It finds cuts, but a whole copy in the manifest's place looks sound until the next flush has deleted the log. |
 | Let RocksDB judge, by opening the store again for reading | Not built. It would replay up to 32 MiB of log for each commit. |
-| Hear of changes from inotify | Not built. It would save the look at each table, but Linux gives a user 128 watchers by default, and it misses changes from other machines. |
+| Hear of changes from inotify | Not built at first; see [a large store](#a-large-store). It would save the look at each table, but Linux gives a user 128 watchers by default, and it misses changes from other machines. |
 
 ## How the check works
 
@@ -43,6 +43,31 @@ If that matters, larger tables are the first thing to try.
 
 All tables being open takes descriptors. Refusing to start without enough for the whole quota would have stopped every node under `ulimit -n 4096`, however small its store.
 So a node lowers its quota to what fits, and refuses to start only if the tables that it has do not fit.
+
+## A large store
+
+At 400 GB there would be about 35,000 tables, and by extrapolation a commit would take 80 ms or more. The gate is 5.
+
+| Option | Result |
+| --- | --- |
+| Larger tables alone | They do not become few. In a model at 1/512 of the size, tables of 512 MiB left 2,562 at 231 GB, and each byte was written 10.7 times in place of about 6. RocksDB cuts tables between builds, and never joins small ones. |
+| The folder's time of change | Not built. It misses a table that is cut. |
+| inotify, with the whole look as its fallback (chosen) | See below. |
+| Tables that double with each level, from 2 GiB on (chosen as well) | In the model, 2,794 tables at 60 GB in place of 8,767. Each byte is written 6.8 times in place of 5.8, and the largest compaction is 155 MB in place of 76. |
+
+The two objections to inotify above have answers. Only a store of 128 tables takes a watch, and one that gets none looks at everything, as before. And it looks at everything every 10 s, for what the kernel does not hear of.
+
+Java gets the kernel's news on a thread of its own, so they come late. Each commit therefore makes a file with a new name, and waits to hear of that. It still reads the logs. It reads the rest only if `CURRENT`, the manifest or a listed table is among the news, or the news are incomplete.
+
+| Tables | A commit before: median; p99 (ms) | Now |
+| --- | --- | --- |
+| 100, without a watch | 1.2 to 1.9; 3.7 to 5.3 | 1.3 to 1.9; 3.6 to 4.4 |
+| 2,000 | 11.4 to 11.5; 23 to 25 | 0.8 to 0.9; 4.3 to 4.6 |
+| 4,800 | 23 to 25; 47 to 54 | 0.8; 3.2 to 4.2 |
+
+These are two or three alternating runs of 600 commits of 100 bytes, with tiny tables on a crowded machine. Its limit on open files allowed no more tables. The first commit after each flush or compaction still looks at every table, and costs what all did before. No real store of 400 GB was made.
+
+Nineteen cases of `faults/disk` that spoil a running node's files or fill its disk also passed in a build that watches every store. As they are, their stores are too small for a watch, so `InventoryTest` repeats their faults with one.
 
 ## Appending after all
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableColumnFamilyOptions.MutableColumnFamilyOptionsBuilder;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -34,11 +35,15 @@ final class Headroom {
   /** A smaller store is compacted as fast as it grows. */
   private static final long LARGE_STORE_BYTES = 256 << 20;
 
+  /** Each flush and compaction writes a manifest, which lists all tables. */
+  private static final long MANY_TABLES_BYTES = 2L << 30;
+
   private final RocksDB db;
   private final Ballast ballast;
   private final SpareFiles spares;
   private volatile boolean compacts;
   private boolean takesBursts;
+  private boolean growsTables;
 
   Headroom(RocksDB db, Options options, Ballast ballast, SpareFiles spares) {
     this.spares = spares;
@@ -116,26 +121,33 @@ final class Headroom {
     // Listing the tables is work, and level 0 is never larger than all of them.
     boolean fits = freeBytes >= tableBytes() + COMPACTION_BYTES || freeBytes >= neededToCompact(0);
     if (fits != compacts) {
-      ballast.lend(MARGIN_BYTES);
-      spares.lend();
-      db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits).build());
+      set(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits));
       compacts = fits;
     }
     allowBursts(freeBytes >= ROOMY_BYTES && storeBytes >= LARGE_STORE_BYTES);
+    if (!growsTables && takesBursts && storeBytes >= MANY_TABLES_BYTES) {
+      // They double with each level, and are of 64 MiB in a store of 300 GB.
+      set(MutableColumnFamilyOptions.builder().setTargetFileSizeMultiplier(2));
+      growsTables = true;
+    }
     spares.tend(isIdle());
+  }
+
+  /** RocksDB writes a new file of options. */
+  private void set(MutableColumnFamilyOptionsBuilder options) throws RocksDBException, IOException {
+    ballast.lend(MARGIN_BYTES);
+    spares.lend();
+    db.setOptions(options.build());
   }
 
   /** Only a roomy disk can afford the one large compaction that ends a burst. */
   private void allowBursts(boolean isAllowed) throws RocksDBException, IOException {
     if (isAllowed != takesBursts) {
-      ballast.lend(MARGIN_BYTES);
-      spares.lend();
       int tables = isAllowed ? Tuning.BURST_TABLES : Tuning.LEVEL_ZERO_TABLES;
-      db.setOptions(
+      set(
           MutableColumnFamilyOptions.builder()
               .setLevel0SlowdownWritesTrigger(tables)
-              .setLevel0StopWritesTrigger(tables)
-              .build());
+              .setLevel0StopWritesTrigger(tables));
       takesBursts = isAllowed;
     }
   }

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,10 +22,19 @@ import org.rocksdb.RocksDBException;
  * Looks at the store as the next start would: by the names of its files. RocksDB works on with
  * those that it has open, and their syncs succeed, whatever has deleted, cut or replaced them. It
  * belongs to the one thread that writes to the logs.
+ *
+ * <p>In a large store it reads only the logs, for as long as the kernel says that no other file of
+ * the last look has changed. See journal/checking-the-store.md.
  */
-final class Inventory {
+final class Inventory implements AutoCloseable {
   private static final Pattern CURRENT = Pattern.compile("MANIFEST-([0-9]{1,18})\n");
   private static final long PAUSE_NS = 500_000;
+
+  /** Fewer are looked at as quickly as the kernel is asked, and a user has few watches. */
+  static final int WATCHED_TABLES = 128;
+
+  /** The kernel does not hear of damage, nor of what another machine does to the files. */
+  private static final long WHOLE_LOOK_INTERVAL_NS = 10_000_000_000L;
 
   /**
    * Why the next start would lack something.
@@ -48,14 +58,18 @@ final class Inventory {
   private final RocksDB db;
   private final Path store;
   private final Logs logs;
-  private final Map<Path, Long> tableBytes = new HashMap<>();
+  private final FolderWatch watch;
+  private final Map<String, Long> tableBytes = new HashMap<>();
   private Manifest listed = new Manifest("", 0);
   private boolean hasMissedAWrite;
+  private boolean wasFlawless;
+  private long wholeLookNs;
 
   Inventory(RocksDB db, Path store) {
     this.db = db;
     this.store = store;
     logs = new Logs(db, store);
+    watch = new FolderWatch(store);
   }
 
   /**
@@ -63,18 +77,41 @@ final class Inventory {
    * flush after a flaw that is mendable.
    */
   @Nullable Flaw findFlaw(boolean hasWritten) throws RocksDBException {
+    // The watch keeps what it has heard while it is not asked.
+    Set<String> changed = tableBytes.size() >= WATCHED_TABLES ? watch.changes() : null;
+    if (!wasFlawless || System.nanoTime() - wholeLookNs >= WHOLE_LOOK_INTERVAL_NS) {
+      changed = null;
+      wholeLookNs = System.nanoTime();
+    }
+    wasFlawless = false;
     // Logs come first, since commits move from them into tables meanwhile.
+    Flaw flaw = findFlawInLogs(hasWritten, changed);
+    if (flaw == null && (changed == null || changed.stream().anyMatch(this::isListed))) {
+      flaw = findFlawInTheRest();
+    }
+    wasFlawless = flaw == null;
+    return flaw;
+  }
+
+  /** RocksDB's own changes count too, as each of them replaces {@code CURRENT}. */
+  private boolean isListed(String file) {
+    return file.equals("CURRENT") || file.equals(listed.name()) || tableBytes.containsKey(file);
+  }
+
+  private @Nullable Flaw findFlawInLogs(boolean hasWritten, @Nullable Set<String> changed)
+      throws RocksDBException {
     try {
-      boolean isLogged = (logs.check() || !hasWritten) && !hasMissedAWrite;
+      boolean isLogged = (logs.check(changed) || !hasWritten) && !hasMissedAWrite;
       hasMissedAWrite = false;
-      if (!isLogged) {
-        return new Flaw("no log is known to have the last commit", true);
-      }
+      return isLogged ? null : new Flaw("no log is known to have the last commit", true);
     } catch (IOException e) {
       Flaw flaw = Flaw.of("a log", e);
       hasMissedAWrite = (hasMissedAWrite || hasWritten) && !flaw.isMendable();
       return flaw;
     }
+  }
+
+  private @Nullable Flaw findFlawInTheRest() throws RocksDBException {
     while (true) {
       Manifest manifest = manifest();
       Flaw flaw;
@@ -113,11 +150,12 @@ final class Inventory {
       listed = manifest;
       tableBytes.clear();
       db.getLiveFilesMetaData()
-          .forEach(table -> tableBytes.put(Path.of(table.path(), table.fileName()), table.size()));
+          .forEach(table -> tableBytes.put(table.fileName().substring(1), table.size()));
     }
-    for (Map.Entry<Path, Long> table : tableBytes.entrySet()) {
-      if (table.getKey().toFile().length() != table.getValue()) {
-        return new Flaw(table.getKey() + " has been deleted or cut", false);
+    for (Map.Entry<String, Long> table : tableBytes.entrySet()) {
+      Path file = store.resolve(table.getKey());
+      if (file.toFile().length() != table.getValue()) {
+        return new Flaw(file + " has been deleted or cut", false);
       }
     }
     return null;
@@ -139,5 +177,10 @@ final class Inventory {
     String path =
         live.files.stream().filter(file -> file.startsWith("/MANIFEST")).findAny().orElseThrow();
     return new Manifest(path.substring(1), live.manifestFileSize);
+  }
+
+  @Override
+  public void close() throws IOException {
+    watch.close();
   }
 }

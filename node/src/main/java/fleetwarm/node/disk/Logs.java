@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -38,14 +40,17 @@ final class Logs {
     this.store = store;
   }
 
-  /** Returns whether any has grown since the last call. Throws if one has lost something. */
-  boolean check() throws RocksDBException, IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(store)) {
-      for (Path file : files) {
-        Matcher name = NAME.matcher(file.getFileName().toString());
-        if (name.matches()) {
-          readings.putIfAbsent(file, new Reading(Long.parseLong(name.group(1)), 0, 0, 0));
-        }
+  /**
+   * Returns whether any has grown since the last call. Throws if one has lost something.
+   *
+   * @param changed the names of all files that are new since then, if they are known
+   */
+  boolean check(@Nullable Set<String> changed) throws RocksDBException, IOException {
+    if (changed != null) {
+      changed.forEach(this::meet);
+    } else {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(store)) {
+        files.forEach(file -> meet(file.getFileName().toString()));
       }
     }
     long firstNeeded = firstNeeded();
@@ -68,6 +73,14 @@ final class Logs {
       }
     }
     return hasGrown;
+  }
+
+  private void meet(String file) {
+    Matcher name = NAME.matcher(file);
+    if (name.matches()) {
+      Reading unread = new Reading(Long.parseLong(name.group(1)), 0, 0, 0);
+      readings.putIfAbsent(store.resolve(file), unread);
+    }
   }
 
   private static Reading readOn(Path file, Reading before) throws IOException {

@@ -36,6 +36,8 @@ final class Mender {
   /** The upkeep thread's: the tables whose parity it has tried to write since their last check. */
   private final Set<Path> tried = new HashSet<>();
 
+  private int tables;
+
   Mender(Path store, Options uncached, Waits waits, Consumer<String> log) {
     this.store = store;
     this.uncached = uncached;
@@ -116,6 +118,7 @@ final class Mender {
         bare.add(store.resolve(name.substring(1)));
       }
     }
+    tables = bare.size();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(store, "*" + PARITY)) {
       for (Path file : files) {
         if (!bare.remove(renamed(file, PARITY, TABLE))) {
@@ -136,6 +139,11 @@ final class Mender {
       // The table may be gone, or the disk full. Its next check shows anything worse.
     }
     return true;
+  }
+
+  /** How many the last step found. */
+  int tables() {
+    return tables;
   }
 
   private static Path renamed(Path file, String suffix, String other) {

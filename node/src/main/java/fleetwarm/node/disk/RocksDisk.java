@@ -37,6 +37,9 @@ public final class RocksDisk implements Disk, AutoCloseable {
   private static final long RECLAIM_RETRY_NS = 2_000_000_000;
   private static final long FLUSH_POLL_NS = 2_000_000;
 
+  /** Listing the tables takes longer the more there are. */
+  private static final long REST_PER_TABLE_NS = 250_000;
+
   /** One call gives up after so many damaged tables, as the same one may fail again and again. */
   private static final int MOST_MENDS = 64;
 
@@ -240,7 +243,8 @@ public final class RocksDisk implements Disk, AutoCloseable {
     waits.begin();
     try {
       boolean hasWritten = mender.step(db, headroom.hasRoomForParity());
-      keepUp(hasWritten ? System.nanoTime() - startNs : TENDING_INTERVAL_NS, this::writeParity);
+      long restNs = Math.max(TENDING_INTERVAL_NS, REST_PER_TABLE_NS * mender.tables());
+      keepUp(hasWritten ? System.nanoTime() - startNs : restNs, this::writeParity);
     } catch (NoSuchFileException storeIsGone) {
       // The next commit says so.
     } finally {
@@ -571,6 +575,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       throw new IOException("interrupted while closing the store", e);
     }
     db.close();
+    inventory.close();
     mark.close();
     synced.close();
     reclaimer.close();

@@ -26,7 +26,10 @@ final class Tuning implements AutoCloseable {
 
   private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
-  private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
+  /** A shard must hold the indexes of several large tables. */
+  private static final int CACHE_SHARD_BITS = 3;
+
+  private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES, CACHE_SHARD_BITS);
   private final BloomFilter filter = new BloomFilter(10);
 
   final BackgroundFailure backgroundFailure = new BackgroundFailure();

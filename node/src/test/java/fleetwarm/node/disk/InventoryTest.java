@@ -7,6 +7,8 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -15,7 +17,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -35,13 +41,97 @@ class InventoryTest {
   }
 
   @AfterEach
-  void close() {
+  void close() throws IOException {
+    inventory.close();
     db.close();
     tuning.close();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    ".sst, deleted", ".sst, cut", ".sst, rotated", "MANIFEST-, deleted", "MANIFEST-, cut",
+    "CURRENT, deleted", "CURRENT, cut", ".log, deleted", ".log, cut", ".log, rotated"
+  })
+  void findFlaw_fileOfAWatchedStoreSpoilt_findsItAtOnceAndAgain(String kind, String how)
+      throws Exception {
+    makeWatched();
+    db.put(new byte[] {2}, new byte[10]);
+    assertThat(inventory.findFlaw(/* hasWritten= */ true)).isNull();
+    spoil(newest(kind), how);
+    assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
+    assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
+  }
+
   @Test
-  void findFlaw_whileTablesAndManifestsAreReplaced_findsNone() throws Exception {
+  void findFlaw_newTableOfAWatchedStoreCutBeforeAnyLook_findsIt() throws Exception {
+    makeWatched();
+    db.put(new byte[] {2}, new byte[10]);
+    flush();
+    spoil(newest(".sst"), "cut");
+    assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
+  }
+
+  @Test
+  void findFlaw_tableCutAmongMoreChangesThanAWatchHolds_findsIt() throws Exception {
+    makeWatched();
+    spoil(newest(".sst"), "cut");
+    for (int i = 0; i < 1_000; i++) {
+      Files.delete(Files.createFile(store.resolve("other" + i)));
+    }
+    assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
+  }
+
+  @Test
+  void findFlaw_watchedStoreWritesToNewLogs_findsNone() throws Exception {
+    makeWatched();
+    for (int i = 0; i < 5; i++) {
+      flush();
+      db.put(new byte[] {2}, new byte[10]);
+      assertThat(inventory.findFlaw(/* hasWritten= */ true)).isNull();
+    }
+  }
+
+  /** Its tables lie in the last level, where no compaction replaces them. */
+  private void makeWatched() throws Exception {
+    for (int i = 0; i < 3 * Inventory.WATCHED_TABLES; i++) {
+      db.put(new byte[] {3, (byte) (i >> 8), (byte) i}, new byte[20_000]);
+    }
+    flush();
+    db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+    try (CompactionOptions tiny = new CompactionOptions().setOutputFileSizeLimit(1)) {
+      db.compactFiles(tiny, List.of(newest(".sst").toString()), 6, -1, null);
+    }
+    assertThat(db.getLiveFilesMetaData()).hasSizeGreaterThanOrEqualTo(Inventory.WATCHED_TABLES);
+    for (int look = 0; look < 3; look++) {
+      assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNull();
+    }
+  }
+
+  private void flush() throws RocksDBException {
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(options);
+    }
+  }
+
+  private static void spoil(Path file, String how) throws IOException {
+    if (how.equals("cut")) {
+      try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+        open.setLength(open.length() - 1);
+      }
+    } else {
+      Files.delete(file);
+    }
+    if (how.equals("rotated")) {
+      Files.createFile(file);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findFlaw_whileTablesAndManifestsAreReplaced_findsNone(boolean isWatched) throws Exception {
+    if (isWatched) {
+      makeWatched();
+    }
     FutureTask<Void> compacting = new FutureTask<>(this::compactOften);
     new Thread(compacting).start();
     try {
@@ -105,8 +195,15 @@ class InventoryTest {
   }
 
   private Path log() throws IOException {
+    return newest(".log");
+  }
+
+  private Path newest(String kind) throws IOException {
     try (Stream<Path> files = Files.list(store)) {
-      return files.filter(file -> file.toString().endsWith(".log")).findAny().orElseThrow();
+      return files
+          .filter(file -> file.getFileName().toString().contains(kind))
+          .max(Comparator.naturalOrder())
+          .orElseThrow();
     }
   }
 
@@ -114,7 +211,7 @@ class InventoryTest {
     try (WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
       for (int i = 0; i < 100; i++) {
         db.put(unlogged, new byte[] {1}, new byte[] {(byte) i});
-        db.compactRange();
+        db.compactRange(new byte[] {1}, new byte[] {2});
       }
     }
     return null;
