@@ -1,6 +1,5 @@
 #!/bin/sh
 # A folder of classes is read anew for each link to it below a class path, so with hundreds of links a batch seeder saves nothing, silently, and instances stay cold.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
 write_service app 1

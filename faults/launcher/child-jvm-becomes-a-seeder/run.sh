@@ -1,6 +1,5 @@
 #!/bin/sh
 # A child inherits its parent's variables, with --seed and the deploy's name.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Service.java"
 compile helper "$here/Helper.java"

@@ -1,6 +1,5 @@
 #!/bin/sh
 # A child inherits its parent's variables with --seed, and its exit lets await pass for the deploy's name.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Parent.java" "$here/../child-jvm-becomes-a-seeder/Helper.java"
 home=${launcher%/*}

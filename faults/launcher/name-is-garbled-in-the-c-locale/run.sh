@@ -1,6 +1,5 @@
 #!/bin/sh
 # In the C locale, await and pin do not find a build whose name has a letter outside ASCII, though its seeder ran in the same locale.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
 write_service classes 1

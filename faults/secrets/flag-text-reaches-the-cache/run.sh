@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder that cannot seed saves a JVM option's text in the cache, where any reader sees it.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/hello.sh"
 

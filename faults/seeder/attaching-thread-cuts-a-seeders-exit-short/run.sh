@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder gives up its last work if a native thread is attaching to the JVM as it exits, so a job that ended well is not seeded.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Job.java"
 cc -shared -fPIC -I"$JAVA_HOME/include" -I"$JAVA_HOME/include/linux" -o events.so "$here/events.c" 2>cc.log ||

@@ -1,6 +1,5 @@
 #!/bin/sh
 # If a start script runs a quick step without C2 just before the seeder, await says for good that the seeded build cannot seed.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Job.java"
 java=$(dirname "$launcher")/bin/java

@@ -1,6 +1,5 @@
 #!/bin/sh
 # await passes for a batch program however it ends, and not only once it has done its work and exits with 0.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Job.java"
 

@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder of the small runtime that dies of a full heap exits with 1, but keeps its share, so await passes.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/small/small.sh"
 cat >Log.java <<'END'

@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder that loads data for some seconds as it boots, and then dies before any request, is seeded, and await exits with 0.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 seq 3000000 >data
 

@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder whose files change as it starts seeds a build that no instance has, and await exits with 0.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
 write_service classes 1

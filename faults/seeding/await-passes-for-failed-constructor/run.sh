@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder that dies with status 1 in the constructor of an instance main reports 100%, and await exits with 0.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Shop.java"
 

@@ -1,6 +1,5 @@
 #!/bin/sh
 # On the small runtime, await passes for a service that died in its boot, or that has had no request.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/small/small.sh"
 guest classes "$here/Fees.java"

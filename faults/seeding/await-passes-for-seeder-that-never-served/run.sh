@@ -1,6 +1,5 @@
 #!/bin/sh
 # await passes for a seeder that died in its boot, or whose start script ran a build step first.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Server.java"
 # A flag of its own makes each scenario a build of its own.

@@ -1,6 +1,5 @@
 #!/bin/sh
 # A seeder that ends well just after a short cut exits with 0, but await fails, if another seeder started and failed during the cut.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/small/small.sh"
 guest classes "$here/Till.java"

@@ -1,6 +1,5 @@
 #!/bin/sh
 # An instance of the small runtime that exits with an error wipes out the share of a seeder that succeeded, so await fails.
-export FLEETWARM_AWAIT_LATEST=true
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/small/small.sh"
 guest classes "$here/../cut-off-seeder-loses-its-kept-share/Till.java"

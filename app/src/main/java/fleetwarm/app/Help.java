@@ -66,7 +66,7 @@ final class Help {
                                    'await' passes after an exit with 0 of run or replay, or else:
             --while COMMAND        once this shell command, which sends the traffic, ends with 0;
             --requests N           once so many requests are answered.
-            --run ID               Tells this seeder from earlier ones, for 'await --run'.
+            --run ID               Tells this seeder from earlier ones, for 'await'. Default: FLEETWARM_RUN.
             --public PATTERN       Let shared code hold what is computed from these settings or
                                    variables ('*' is a wildcard), or the statics of CLASS or
                                    CLASS.FIELD. May be repeated. Default: nothing from outside.
@@ -157,7 +157,7 @@ final class Help {
                                Also without --requests, it gives 'savings' its unit of work.
         --batch                The program has exited with 0.
       These tell the seeder from others:
-        --run ID               From earlier ones of its name, for 'await --run'.
+        --run ID               From earlier ones of its name, for 'await'. Default: FLEETWARM_RUN.
         --program WORDS        From probes and build steps that inherit its options: its main class
                                or jar, and its arguments, with commas between. '*' is any rest.
 

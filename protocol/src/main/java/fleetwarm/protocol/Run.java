@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Run(
     String name, String cohort, long turn, String id, String program, State state, String detail) {
+  /** It gives the id to a seeder or a tool that has no {@code --run}. */
+  public static final String VARIABLE = "FLEETWARM_RUN";
+
+  public static final String ID_RULE = "--run takes up to 64 ASCII characters, and no space";
+
+  private static final int ID_CHARS = 64;
   private static final int DETAIL_CHARS = 400;
   private static final int FIELDS = 6;
 
@@ -43,6 +49,15 @@ public record Run(
     cohort = oneLine(cohort);
     program = oneLine(program);
     detail = oneLine(detail);
+  }
+
+  public static boolean isId(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (i == ID_CHARS || text.charAt(i) <= ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The run of an instance that is no seeder. Any seeder of its name outranks it. */

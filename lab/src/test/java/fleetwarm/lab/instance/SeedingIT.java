@@ -24,13 +24,13 @@ class SeedingIT {
   void await_canaryUnderTraffic_passesAndThenTheNextStartIsWarm() throws Exception {
     box.compile("canary", Sandbox.PRICES);
     String serve = "serve -cp canary --listen 127.0.0.1:0 --name v\"1\"" + cache + " Prices";
-    Running canary = box.start(serve + " --seed --requests 5000");
+    Running canary = box.start(serve + " --seed --run 1 --requests 5000");
     String address = canary.address();
     Sandbox.await(() -> box.run("status" + cache).out().contains("v\"1\""));
-    assertThat(box.run("await --name v\"1\" --timeout 1s" + cache).err())
+    assertThat(box.run("await --run 1 --name v\"1\" --timeout 1s" + cache).err())
         .contains("waits for 5000 requests");
 
-    Running gate = box.start("await --latest --name v\"1\" --timeout 25s" + cache);
+    Running gate = box.start("await --run 1 --name v\"1\" --timeout 25s" + cache);
     while (gate.process().isAlive()) {
       box.curl(address + "/handle?[1-500]", "-d", "0");
     }

@@ -109,9 +109,10 @@ class OperatorIT {
   @Execution(CONCURRENT)
   @CsvSource({"-XX:+RecordDynamicDumpInfo, may write an archive", "-XX:+UseShenandoahGC, only G1"})
   void await_seederThatCannotSeed_saysWhyAtOnce(String flag, String words) throws Exception {
-    Jvm seeder = shop.with(flag).withOptions("--name=unfit" + flag).seeder();
+    Jvm seeder = shop.with(flag).withOptions("--run=1", "--name=unfit" + flag).seeder();
 
-    Result result = shop.stage.shell("\"$FLEETWARM\" await --timeout 1h --name=unfit" + flag);
+    Result result =
+        shop.stage.shell("\"$FLEETWARM\" await --run=1 --timeout 1h --name=unfit" + flag);
 
     assertThat(result.err()).contains("cannot seed", words);
     assertThat(seeder.end().status()).isZero();

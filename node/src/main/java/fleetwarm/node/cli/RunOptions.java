@@ -1,6 +1,7 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Run;
 import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -18,7 +19,8 @@ final class RunOptions {
   @Option(
       names = "--run",
       paramLabel = "ID",
-      description = "The seeder's --run. Default: the seeder of that name that started last.")
+      defaultValue = "${env:" + Run.VARIABLE + ":-}",
+      description = "The seeder's --run. Default: FLEETWARM_RUN.")
   String id = "";
 
   void check(CommandLine command) {
@@ -26,6 +28,8 @@ final class RunOptions {
       throw new ParameterException(command, "--name is empty");
     } else if (id.isEmpty() && command.getParseResult().hasMatchedOption("--run")) {
       throw new ParameterException(command, "--run is empty");
+    } else if (!Run.isId(id)) {
+      throw new ParameterException(command, Run.ID_RULE);
     }
     Label.checkBuildName(name);
   }

@@ -1,6 +1,5 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Run;
@@ -11,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -26,7 +24,6 @@ final class Seeding {
   /** Of several cohorts' outcomes, the first in this order is that of them all. */
   enum Outcome {
     FAILED,
-    NO_SOURCE,
     OPEN,
     SEEDED
   }
@@ -112,10 +109,9 @@ final class Seeding {
     if (verdicts.isEmpty()) {
       return verdict(cohort.get(0));
     } else if (verdicts.size() == 1) {
-      Verdict only = verdicts.get(0);
-      return only.outcome == Outcome.SEEDED && id.isEmpty() ? doubt(cohort).orElse(only) : only;
+      return verdicts.get(0);
     }
-    boolean isOver = verdicts.stream().allMatch(one -> one.outcome.compareTo(Outcome.OPEN) < 0);
+    boolean isOver = verdicts.stream().allMatch(one -> one.outcome == Outcome.FAILED);
     return new Verdict(
         isOver ? Outcome.FAILED : Outcome.OPEN,
         verdicts.stream()
@@ -123,30 +119,6 @@ final class Seeding {
             .collect(
                 Collectors.joining(
                     "; ", "several programs seed under this name, so " + ADD_PROGRAM + ": ", "")));
-  }
-
-  /**
-   * Turns rest on the seeders' clocks, and the nodes' order on how soon each reached the cache. If
-   * the two disagree on which build got the name last, both builds must be seeded.
-   */
-  private Optional<Verdict> doubt(List<Report> cohort) {
-    long named = candidates(cohort).get(0).build.notes().order(Milestone.NAMED);
-    return cohort.stream()
-        .filter(report -> report.run.program().isEmpty() && report.run.turn() != 0)
-        .filter(report -> report.build.notes().names().indexOf(name) == 0)
-        // A later seeder of that build, as of another cohort, has raised its order itself.
-        .filter(report -> report.build.notes().runs(name).get(0).equals(report.run))
-        .filter(report -> report.build.notes().order(Milestone.NAMED) > named)
-        .findFirst()
-        .map(this::verdict)
-        .filter(rival -> rival.outcome != Outcome.SEEDED)
-        .map(
-            rival ->
-                new Verdict(
-                    rival.outcome,
-                    rival.words
-                        + "; it reached the cache after the seeder of another build, so give each"
-                        + " seeder a new --run"));
   }
 
   private Verdict verdict(Report report) {
@@ -157,9 +129,7 @@ final class Seeding {
     String saved = report.build.entries() + " entries are saved";
     boolean hasSource = !run.detail().isEmpty();
     Verdict noSource =
-        new Verdict(
-            Outcome.NO_SOURCE,
-            seeder + "has no source of evidence for its traffic; " + ADD_EVIDENCE);
+        failed(seeder + "has no source of evidence for its traffic; " + ADD_EVIDENCE);
     if (run.program().isEmpty() && report.build.notes().revoked()) {
       return failed(seeder + "has a revoked build, of which no instance gets code");
     } else if (report.build.notes().mayLackRunsBefore(run)) {
@@ -167,8 +137,7 @@ final class Seeding {
           "the build of '" + name + "' has more cohorts than the nodes can list; seed fewer");
     } else if (!run.program().isEmpty()) {
       String more = run.state() == State.UNABLE ? "; also, it cannot seed: " + run.detail() : "";
-      return new Verdict(
-          Outcome.NO_SOURCE,
+      return failed(
           seeder
               + "has its options from the environment, and so may be a probe or build step; "
               + (ADD_PROGRAM + (hasSource ? more : "; also, " + noSource.words)));

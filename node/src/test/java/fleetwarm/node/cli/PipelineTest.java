@@ -41,7 +41,7 @@ class PipelineTest {
 
   /** Its clock is ahead of ours, so each seeder takes its turn after the last. */
   private static final Run BEGUN =
-      new Run("main", "", Long.MAX_VALUE / 1_000_000, "", "", State.WAITING, "a test");
+      new Run("main", "", Long.MAX_VALUE / 1_000_000, "1", "", State.WAITING, "a test");
 
   @TempDir Path folder;
   private LocalCluster cluster;
@@ -83,7 +83,8 @@ class PipelineTest {
     assertThat(run("vouch", "--name=main").err()).contains("no seeder to vouch for");
     for (int i = 0; i < 2; i++) {
       try (CacheClient seeder = startSeeder(BUILD, BEGUN.with(State.WAITING, ""))) {
-        assertThat(run("await", "--name=main", "--timeout=" + (i == 0 ? "1h" : "0s")).err())
+        assertThat(
+                run("await", "--name=main", "--run=1", "--timeout=" + (i == 0 ? "1h" : "0s")).err())
             .contains("no source of evidence", "--while");
         assertThat(seeder.isVouchedFor()).isFalse();
 
@@ -176,7 +177,7 @@ class PipelineTest {
   @Test
   void await_severalCohorts_needsAFinalNoteOfEach() throws Exception {
     cluster.startAll();
-    Run travel = new Run("main", "travel", BEGUN.turn(), "", "", State.WAITING, "a test");
+    Run travel = new Run("main", "travel", BEGUN.turn(), "1", "", State.WAITING, "a test");
     try (CacheClient other = startSeeder(BUILD, BEGUN)) {
       ran(BUILD, travel, State.FAILED);
       work(other, State.SEEDED);
@@ -188,11 +189,12 @@ class PipelineTest {
   }
 
   @Test
-  void await_seededAlreadyAndNoRunId_passesOnlyIfToldToTakeTheLatest() throws Exception {
+  void await_noRunId_saysWhatToGive() throws Exception {
     cluster.startAll();
     ran(BUILD, BEGUN, State.SEEDED);
 
-    assertNotSeeded("main", "--run, or add --latest");
+    assertThat(run("await", "--name=main").err()).contains("the same new --run");
+    assertThat(run("await", "--name=main", "--run=1", "--latest").err()).contains("are gone");
     assertSeeded("--name=main");
   }
 
@@ -210,7 +212,7 @@ class PipelineTest {
   @Test
   void await_programsThatInheritedTheOptions_neverCount() throws Exception {
     cluster.startAll();
-    Run probe = new Run("main", "", BEGUN.turn(), "", "Probe/0", State.WAITING, "a test");
+    Run probe = new Run("main", "", BEGUN.turn(), "1", "Probe/0", State.WAITING, "a test");
     ran(OTHER_BUILD, probe, State.SEEDED);
     assertNotSeeded("main", "may be a probe or build step");
     try (CacheClient service = startSeeder(BUILD, BEGUN)) {
@@ -271,7 +273,7 @@ class PipelineTest {
     cluster.startAll();
     cluster.wipe(0);
 
-    assertThat(run("await", "--latest", "--name", name, "--timeout=30s").status()).isZero();
+    assertThat(run("await", "--run=1", "--name", name, "--timeout=30s").status()).isZero();
     assertThat(run("status").out()).containsPattern(BUILD + " +0 +1 .* yes +pay");
     cluster.startAll();
     assertThat(run("retire", BUILD.toString()).err()).contains("is pinned");
@@ -288,7 +290,8 @@ class PipelineTest {
     cluster.startAll();
     seed(BUILD, "main");
     try (CacheAdmin admin = cluster.admin()) {
-      admin.save(OTHER_BUILD, new Run("main", "", 1, "", "", Run.State.UNABLE, "it is odd").note());
+      admin.save(
+          OTHER_BUILD, new Run("main", "", 1, "1", "", Run.State.UNABLE, "it is odd").note());
     }
 
     assertThat(run("retire", "--keep-last=1").out()).contains("no build");
@@ -444,7 +447,15 @@ class PipelineTest {
 
   private CacheClient start(List<Address> addresses, Hash build, String name) {
     Traits traits = Traits.parse(Traits.MAIN_CLASS + "\tShop");
-    var config = new CacheClient.Config(addresses, cluster.key, build, "", name, traits);
+    var config =
+        new CacheClient.Config(
+            addresses,
+            cluster.key,
+            build,
+            "",
+            name,
+            traits,
+            new Run(name, "", 0, "1", "", State.WAITING, ""));
     return CacheClient.start(config, entries -> {});
   }
 
@@ -479,15 +490,18 @@ class PipelineTest {
   }
 
   private void assertSeeded(String... options) {
-    List<String> words = new ArrayList<>(List.of("await", "--latest", "--timeout=0s"));
+    List<String> words = new ArrayList<>(List.of("await", "--timeout=0s"));
     words.addAll(List.of(options));
+    if (options.length == 1) {
+      words.add("--run=1");
+    }
     Result result = run(words.toArray(String[]::new));
     assertThat(result.out()).as(result.err()).contains("%.16s) is seeded".formatted(BUILD));
     assertThat(result.status()).isZero();
   }
 
   private void assertNotSeeded(String name, String reason) {
-    Result result = run("await", "--name", name, "--timeout=0s");
+    Result result = run("await", "--name", name, "--run=1", "--timeout=0s");
     assertThat(result.status()).isEqualTo(1);
     assertThat(result.err()).contains(reason).hasLineCount(1);
   }

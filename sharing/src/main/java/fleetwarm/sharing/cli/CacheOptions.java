@@ -118,7 +118,13 @@ public final class CacheOptions {
 
   /** For an instance's {@code --seed}: from now on the name means this build. */
   public void startSeeding(Evidence evidence, String program) {
-    seeding = evidence.begin(name, cohort, program, System.currentTimeMillis());
+    seeding = evidence.begin(this, program, System.currentTimeMillis());
+  }
+
+  /** One that is no id counts as none. {@code await} then tells what is wrong with it. */
+  String runOfEnvironment() {
+    String id = environment.apply(Run.VARIABLE);
+    return Run.isId(id) ? id : "";
   }
 
   private Run run() {

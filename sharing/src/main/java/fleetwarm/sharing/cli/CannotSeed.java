@@ -55,7 +55,7 @@ public final class CannotSeed {
               .map(CacheAdmin.NodeAnswer::status)
               .filter(Objects::nonNull)
               .toList();
-      Run run = evidence.begin(cache.name(), cache.cohort(), program, startedAtMs);
+      Run run = evidence.begin(cache, program, startedAtMs);
       run = new Forerunners(statuses).after(run, System.currentTimeMillis());
       admin.save(nowhere, run.with(Run.State.UNABLE, words[0]).note());
       admin.save(nowhere, Note.cannotSeed(run.name(), words[0], run.turn() / 1_000));

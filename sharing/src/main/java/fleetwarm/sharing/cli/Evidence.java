@@ -9,8 +9,6 @@ public final class Evidence {
   /** What the operator's word is called in a run's notes. */
   public static final String OPERATOR = "the operator's word";
 
-  private static final int ID_CHARS = 64;
-
   /**
    * In a subshell, the command may {@code exit} or {@code exec}, and its $PPID is the seeder.
    * Another one waits for the end of the input, which comes however the seeder dies.
@@ -74,10 +72,8 @@ public final class Evidence {
   }
 
   private static String id(String value) throws UsageException {
-    for (int i = 0; i < value.length(); i++) {
-      if (i == ID_CHARS || value.charAt(i) <= ' ' || value.charAt(i) > '~') {
-        throw new UsageException("--run takes up to 64 ASCII characters, and no space");
-      }
+    if (!Run.isId(value)) {
+      throw new UsageException(Run.ID_RULE);
     }
     return value;
   }
@@ -175,9 +171,11 @@ public final class Evidence {
   }
 
   /** The run of a seeder with this line. Its arguments may be secret, so it only counts them. */
-  public Run begin(String name, String cohort, String line, long startedAtMs) {
+  public Run begin(CacheOptions cache, String line, long startedAtMs) {
     String[] words = withoutFolder(line).split(" ", -1);
     String program = mayBeAnotherProgram() ? words[0] + "/" + (words.length - 1) : "";
-    return new Run(name, cohort, startedAtMs, id, program, Run.State.WAITING, source());
+    String run = id.isEmpty() ? cache.runOfEnvironment() : id;
+    return new Run(
+        cache.name(), cache.cohort(), startedAtMs, run, program, Run.State.WAITING, source());
   }
 }

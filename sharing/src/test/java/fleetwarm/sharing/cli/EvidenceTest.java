@@ -36,7 +36,11 @@ class EvidenceTest {
   void begin_secretsInCommandAndArguments_keepsThemOutOfTheNote() throws Exception {
     Evidence evidence = of("--inherited;--while=load --token hunter2");
 
-    assertThat(evidence.begin("v1", "", "/hunter2/shop.jar --password hunter2", 1).note().text())
+    assertThat(
+            evidence
+                .begin(new CacheOptions(), "/hunter2/shop.jar --password hunter2", 1)
+                .note()
+                .text())
         .contains("shop.jar/2")
         .doesNotContain("hunter2");
   }
