@@ -15,7 +15,7 @@ def expect(what, holds, got=""):
 
 r.up(launcher=old)
 r.seed(1, "v1", launcher=old)
-saved = r.names().get("v1") or broken("nothing was seeded")
+saved = r.names(launcher=old).get("v1") or broken("nothing was seeded")
 host, port = r.addresses[-1].split(":")
 r.addresses.append(f"{host}:{int(port) + 1}")
 r.start(3)

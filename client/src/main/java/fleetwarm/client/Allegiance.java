@@ -219,7 +219,7 @@ final class Allegiance {
   }
 
   private static boolean isLater(Sender one, Sender other) {
-    return !other.hasNames() || one.roster().generation() > other.roster().generation();
+    return one.roster().generation() > other.roster().generation();
   }
 
   private static boolean isSmall(Sender cluster) {

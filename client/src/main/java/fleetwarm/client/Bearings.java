@@ -77,7 +77,7 @@ public final class Bearings {
     }
     if (before != null && home != null && hasChanged) {
       Ways ways = ways();
-      if (ways == null || !before.hasNames() || !before.isOfTheClusterOf(home)) {
+      if (ways == null || !before.isOfTheClusterOf(home)) {
         raise(Doubt.URGENT);
       } else if (!ways.unplaced().isEmpty()) {
         seek(Doubt.URGENT);
@@ -195,7 +195,7 @@ public final class Bearings {
   /** Whether all members have answered since then, or else a majority. */
   synchronized boolean hasHeard(boolean all, long sinceNs) {
     Sender home = allegiance.home();
-    if (home == null || !home.hasNames()) {
+    if (home == null) {
       return false;
     }
     int unheard = new Ways(places, home).unheardSince(sinceNs).size();
@@ -213,7 +213,7 @@ public final class Bearings {
     return isNew;
   }
 
-  /** Where to call a node by its own name, member or not. There must be a home with names. */
+  /** Where to call a node by its own name, member or not. There must be a home. */
   public synchronized Place placeOf(String name) {
     Sender home = Objects.requireNonNull(allegiance.home());
     Place best = new Ways(places, home).bestOf(name);
@@ -294,9 +294,7 @@ public final class Bearings {
    */
   private @Nullable Ways ways() {
     Sender home = allegiance.home();
-    return isFixed || home == null || !home.hasNames() || home.roster().size() == 1
-        ? null
-        : new Ways(places, home);
+    return isFixed || home == null || home.roster().size() == 1 ? null : new Ways(places, home);
   }
 
   /** A record's equals would take a cold JVM tens of milliseconds. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * the time that it takes this process to start a thread or to seal count against the deadline.
  */
 public final class Call implements Runnable {
+  private static final String TOO_OLD =
+      "it runs 0.5 or an earlier release; upgrade it to 0.6 first";
+
   /** A call posts any number of {@code SILENT} events, then exactly one of the others. */
   public enum Kind {
     SILENT,
@@ -164,7 +167,11 @@ public final class Call implements Runnable {
   /** Takes the response's first frame, which is whole. As the first it fills its buffer. */
   void openAnswer() throws IOException {
     Answer opened = Objects.requireNonNull(outgoing).openAnswer(frames().take());
-    admit(senderOf(opened));
+    Sender told = outgoing.sender();
+    if (told == null) {
+      throw new IOException(TOO_OLD);
+    }
+    admit(told);
     answer = opened;
     if (answer instanceof Answer.Refused refused) {
       note(refused.message());
@@ -172,23 +179,6 @@ public final class Call implements Runnable {
     if (!(answer instanceof Answer.Segments)) {
       release();
     }
-  }
-
-  private Sender senderOf(Answer opened) throws IOException {
-    Sender told = Objects.requireNonNull(outgoing).sender();
-    if (told != null) {
-      return told;
-    }
-    Connection used = Objects.requireNonNull(connection);
-    told = link.isOfAnInquiry ? Sender.shownBy(opened) : used.sender;
-    if (!link.isOfAnInquiry && (told == null || !told.serves())) {
-      told = new Inquiry(link.network, Inquiry.TIMEOUT_MS).identify(link.address, link.target);
-    }
-    if (told == null) {
-      throw new MalformedException("the answer is of another kind than the request");
-    }
-    used.sender = told;
-    return told;
   }
 
   /** Any node may say how it stands. Every other answer counts only from the client's cluster. */

@@ -7,14 +7,11 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Sealer;
-import fleetwarm.protocol.Sender;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The little of HTTP/1.1 that the cache needs: post a frame, read frames. The JDK's own clients
@@ -37,10 +34,6 @@ final class Connection {
   private static final String CONTENT_LENGTH = "content-length:";
   private static final String ENVELOPE = "content-type: " + Heartbeat.ENVELOPE_TYPE;
   private static final String CHUNKED = "transfer-encoding: chunked";
-  private static final String GENERATION = Roster.GENERATION_HEADER + ":";
-
-  /** Who a node of an earlier release has said it is, until a head shows other members. */
-  @Nullable Sender sender;
 
   private final Socket socket;
   private final DeadlineInput timed;
@@ -52,7 +45,6 @@ final class Connection {
   private boolean isChunked;
   private int headLeft;
   private long bodyLeft;
-  private int generation;
   private boolean isNodeFull;
 
   Connection(Socket socket) {
@@ -138,10 +130,6 @@ final class Connection {
       isEnvelope |= startsWith(line, ENVELOPE);
       if (startsWith(line, CONTENT_LENGTH)) {
         bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
-      } else if (startsWith(line, GENERATION)) {
-        int told = (int) number(line.substring(GENERATION.length()));
-        sender = told == generation ? sender : null;
-        generation = told;
       } else if (startsWith(line, Limits.FULL_HEADER)) {
         isNodeFull = true;
       }

@@ -1,8 +1,6 @@
 package fleetwarm.client;
 
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Sender;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -96,26 +94,6 @@ public final class Inquiry {
         : "no node of a cluster has answered (" + String.join("; ", problems) + ")";
   }
 
-  /** Asks a node of an earlier release, whose other answers do not say whose they are. */
-  Sender identify(Address address, String literal) throws IOException {
-    try {
-      askAll(List.of(new Place(address, literal)));
-      while (awaitMore()) {
-        // The last call has the answer.
-      }
-      Call last = broadcast.calls().get(broadcast.calls().size() - 1);
-      Sender sender = last.sender();
-      if (sender == null) {
-        throw new IOException("it does not say which cluster it is of");
-      }
-      return sender;
-    } catch (InterruptedException e) {
-      throw new IOException("the call was interrupted", e);
-    } finally {
-      network.discard(links);
-    }
-  }
-
   private void askAll(Iterable<Place> places) {
     for (Place place : places) {
       if (!asked.contains(place)) {
@@ -133,12 +111,7 @@ public final class Inquiry {
     if (broadcast.isOver() || broadcast.isOverdue()) {
       return false;
     }
-    Call.Event event = broadcast.nextWithin(STRAGGLER_MS);
-    if (event != null
-        && event.call().request instanceof Request.Members
-        && Call.isOfAnEarlierRelease(event.call().problem())) {
-      broadcast.send(event.call().link, new Request.Status());
-    }
+    broadcast.nextWithin(STRAGGLER_MS);
     return true;
   }
 }

@@ -49,7 +49,7 @@ final class Places {
   /** The given places, and those of this cluster's names. */
   Set<Place> all(@Nullable Sender cluster) {
     Set<Place> all = given();
-    if (cluster != null && cluster.hasNames()) {
+    if (cluster != null) {
       for (String member : cluster.roster().names()) {
         all.addAll(named(member));
       }
@@ -150,7 +150,7 @@ final class Places {
     Set<Place> given = given();
     for (Place place : all(cluster)) {
       Sender heard = place.heard;
-      if (heard != null && heard.hasNames() && heard.isOfTheClusterOf(cluster)) {
+      if (heard != null && heard.isOfTheClusterOf(cluster)) {
         place.isShared |= place.member != null && !place.member.equals(heard.name());
         place.member = heard.name();
         String domain = place.address.domainAddedTo(Address.parseOne(heard.name()));
@@ -166,14 +166,12 @@ final class Places {
 
   /** The present or former member of that cluster which has the place's address as its name. */
   @Nullable String nameOf(Place place, Sender cluster) {
-    if (cluster.hasNames()) {
-      List<String> names = cluster.roster().names();
-      names.addAll(cluster.roster().former());
-      for (String name : names) {
-        for (String domain : domains) {
-          if (Address.parseOne(name).in(domain).placeIn(List.of(place.exactly())) == 0) {
-            return name;
-          }
+    List<String> names = cluster.roster().names();
+    names.addAll(cluster.roster().former());
+    for (String name : names) {
+      for (String domain : domains) {
+        if (Address.parseOne(name).in(domain).placeIn(List.of(place.exactly())) == 0) {
+          return name;
         }
       }
     }

@@ -91,14 +91,14 @@ public record BuildNotes(List<Note> notes) {
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
   public static int mostOf(Note.Kind kind) {
     return switch (kind) {
-      case NAME, CANNOT_SEED -> MAX_NAMES;
+      case NAME -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
       case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR -> 1;
       case PROGRAM -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
       case ATTACHED -> MAX_NOTES;
-      case TRAITS, PROFILES -> 0;
+      case TRAITS, PROFILES, CANNOT_SEED -> 0;
     };
   }
 

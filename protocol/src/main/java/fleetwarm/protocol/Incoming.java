@@ -19,12 +19,6 @@ public final class Incoming {
   /** Nor of this. The {@link Sender} comes next, and then the pack key or the answer. */
   static final byte SENDER_FOLLOWS = 127;
 
-  private static final int FIRST_REVISION_WITH_SENDERS = 2;
-  private static final int FIRST_REVISION_WITH_PAGES = 2;
-  private static final int FIRST_REVISION_WITH_GAPS = 2;
-
-  private static final int FIRST_REVISION_WITH_PURGES = 2;
-
   private final Sealer sealer;
   private final byte[] body;
   private final Request request;
@@ -106,16 +100,6 @@ public final class Incoming {
     return ByteBuffer.wrap(Sealer.nonce(body)).getLong();
   }
 
-  /** False for clients of 5a990681 and earlier. A KeyedCache of those confirms and keeps code. */
-  public boolean confirmsTruly() {
-    return Sealer.revision(body) >= FIRST_REVISION_WITH_PURGES;
-  }
-
-  /** Whether the client would take a status that is cut for a whole one. */
-  public boolean needsWholeStatus() {
-    return Sealer.revision(body) < FIRST_REVISION_WITH_PAGES;
-  }
-
   /** The builds that the client's key reaches. */
   public Scope scope() {
     return scope;
@@ -130,26 +114,15 @@ public final class Incoming {
     return request;
   }
 
-  /** Whether the client is of ad5bf258 or earlier. A node must refuse it. */
+  /** Whether the client is of 5a990681 or earlier. A node must refuse it. */
   public boolean isTooOld() {
-    return Sealer.revision(body) == 0;
-  }
-
-  /** The answer without what the client's release could not read. */
-  private Answer readable(Answer answer) {
-    if (Sealer.revision(body) >= FIRST_REVISION_WITH_PURGES) {
-      return answer;
-    } else if (answer instanceof NodeStatus status
-        && Sealer.revision(body) < FIRST_REVISION_WITH_GAPS) {
-      return status.withoutGap();
-    }
-    return answer instanceof Answer.Segments head ? head.after(0) : answer;
+    return Sealer.revision(body) < Sealer.REVISION;
   }
 
   /** The body of the response. */
   public byte[] answer(Answer answer) {
     ByteWriter out = new ByteWriter();
-    if (sender != null && Sealer.revision(body) >= FIRST_REVISION_WITH_SENDERS) {
+    if (sender != null && !isTooOld()) {
       sender.get().write(out.u8(SENDER_FOLLOWS));
     }
     if (request instanceof Request.Follow follow
@@ -157,7 +130,7 @@ public final class Incoming {
         && !head.nonces().isEmpty()) {
       out.u8(PACK_KEY_FOLLOWS).raw(SealedSegment.packKey(sealer, follow.fingerprint()));
     }
-    readable(answer).write(out);
+    answer.write(out);
     // Another holder could put its own request behind the same nonce, so all of it is the context.
     return toHolder == null
         ? Conversation.CACHE.sealAnswer(sealer, body, out.toByteArray())

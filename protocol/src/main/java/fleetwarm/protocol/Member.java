@@ -13,9 +13,6 @@ import fleetwarm.codec.ByteWriter;
  * @param index the node's {@link Roster.Seat}, which outlasts a wipe of its disk
  */
 public record Member(long cluster, int clusterSize, int index) {
-  /** The HTTP header with the {@code clusterSize}, which clients of release 5a990681 read. */
-  public static final String SIZE_HEADER = "fleetwarm-members";
-
   public int majority() {
     return clusterSize / 2 + 1;
   }

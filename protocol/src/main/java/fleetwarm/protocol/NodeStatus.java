@@ -145,10 +145,6 @@ public record NodeStatus(
         member, ready, confirmed, state, diskBytes, followers, peers, others, lastGapEpochMs);
   }
 
-  NodeStatus withoutGap() {
-    return new NodeStatus(member, ready, confirmed, state, diskBytes, followers, peers, builds, 0);
-  }
-
   /** How many distinct members have answered so. */
   public static long members(List<NodeStatus> statuses, Predicate<NodeStatus> counts) {
     return statuses.stream().filter(counts).map(NodeStatus::member).distinct().count();

@@ -16,7 +16,6 @@ public record Note(Kind kind, String text, long number) {
   public static final int SEEDED_PERCENT = 95;
 
   static final int NAME_CHARS = 128;
-  private static final int REASON_CHARS = 400;
   private static final String MARK = "\0note ";
   private static final String PROFILES_ROUTINE = MARK + "PROFILES";
 
@@ -32,7 +31,7 @@ public record Note(Kind kind, String text, long number) {
     MINORITY,
     /** The text is the {@link Traits} of an instance that saved code, at that second or 0. */
     TRAITS,
-    /** See {@link Note#cannotSeed}. */
+    /** Only earlier releases write it, beside {@link Run.State#UNABLE}, and nothing reads it. */
     CANNOT_SEED,
     /** The text names the service that owns the build. Only nodes write it. */
     SERVICE,
@@ -117,16 +116,7 @@ public record Note(Kind kind, String text, long number) {
     }
   }
 
-  /** What {@link Run.State#UNABLE} is to earlier releases, at that second of the epoch. */
-  public static Note cannotSeed(String name, String why, long atS) {
-    StringBuilder text = new StringBuilder();
-    for (int i = 0; i < Math.min(why.length(), REASON_CHARS); i++) {
-      text.append(Character.isISOControl(why.charAt(i)) ? ' ' : why.charAt(i));
-    }
-    return new Note(Kind.CANNOT_SEED, text + "\n" + name, atS);
-  }
-
-  /** The name that a seeded share or a reason speaks for. It is empty in a share of version 0.1. */
+  /** The name that a seeded share speaks for. It is empty in a share of version 0.1. */
   public String subject() {
     int end = text.indexOf('\n');
     return end < 0 ? "" : text.substring(end + 1);

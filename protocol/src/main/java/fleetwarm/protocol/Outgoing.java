@@ -15,7 +15,6 @@ public final class Outgoing {
   private final int key;
   private final byte[] body;
 
-  /** A node of the first revision names no pack key, and seals segments with the request's. */
   private volatile Sealer segments;
 
   private volatile @Nullable Sender sender;

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  *     misspelt one
  */
 public record Roster(int generation, List<Seat> seats, long newcomerRun, List<String> former) {
-  /** The HTTP header with the generation. It only tells a client that it should ask. */
-  public static final String GENERATION_HEADER = "fleetwarm-generation";
-
   /** Where a relay, which has no key, gets the members' names, one to a line. */
   public static final String PATH = "/members";
 

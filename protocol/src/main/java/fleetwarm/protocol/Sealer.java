@@ -26,7 +26,7 @@ public final class Sealer {
    * authenticated and a node of an earlier release overlooks it. Releases up to ad5bf258 have 0,
    * and 5a990681 has 1.
    */
-  private static final long REVISION = 2;
+  static final long REVISION = 2;
 
   private static final long FIRST_NS = System.nanoTime();
 

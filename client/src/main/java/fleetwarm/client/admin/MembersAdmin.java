@@ -59,7 +59,7 @@ public final class MembersAdmin {
     Sender found = network.bearings.home();
     if (!network.bearings.whyHomeless().isEmpty()) {
       throw new IOException(network.bearings.whyHomeless() + "; check --peers, and --cache");
-    } else if (found == null || !found.hasNames()) {
+    } else if (found == null) {
       throw new IOException(
           problem.isEmpty()
               ? "these nodes have not formed a cluster; see 'fleetwarm status'"

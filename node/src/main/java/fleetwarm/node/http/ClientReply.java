@@ -68,16 +68,6 @@ final class ClientReply implements Reply {
   }
 
   @Override
-  public boolean needsWholeStatus() {
-    return incoming.needsWholeStatus();
-  }
-
-  @Override
-  public boolean confirmsTruly() {
-    return incoming.confirmsTruly();
-  }
-
-  @Override
   public boolean isReader() {
     return incoming.isReader();
   }

@@ -9,8 +9,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Limits;
-import fleetwarm.protocol.Member;
-import fleetwarm.protocol.Roster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -308,11 +306,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     head = null;
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
-    if (type.equals(BYTES)) {
-      Roster roster = routes.sender.get().roster();
-      response.headers().setInt(Member.SIZE_HEADER, roster.size());
-      response.headers().setInt(Roster.GENERATION_HEADER, roster.generation());
-    }
     if (isShed) {
       response.headers().setInt(Limits.FULL_HEADER, 1);
     }

@@ -80,21 +80,17 @@ final class NoteReader {
 
   /** Of each service it takes the first builds, until their notes have filled its share. */
   Selection select(List<Holding> builds) {
-    return select(builds, SERVICE_BYTES);
+    return select(builds, all -> false);
   }
 
-  Selection select(List<Holding> builds, long shareBytes) {
-    return select(builds, shareBytes, all -> false);
-  }
-
-  private Selection select(List<Holding> builds, long shareBytes, LongPredicate isEnough) {
+  private Selection select(List<Holding> builds, LongPredicate isEnough) {
     long allBytes = 0;
     Selection selection = new Selection(new ArrayList<>(), new HashSet<>());
     Map<String, Long> taken = new HashMap<>();
     for (Holding build : builds.stream().filter(NoteReader::isListed).toList()) {
       String owner = Scope.ownerOf(build.id().fingerprint());
       boolean isOver = isEnough.test(allBytes);
-      if (!isOver && (owner.isEmpty() || taken.getOrDefault(owner, 0L) < shareBytes)) {
+      if (!isOver && (owner.isEmpty() || taken.getOrDefault(owner, 0L) < SERVICE_BYTES)) {
         long bytes = readingOf(build).statusBytes();
         taken.merge(owner, bytes, Long::sum);
         allBytes += bytes;
@@ -112,7 +108,7 @@ final class NoteReader {
 
   /** For a caller that asks for pages if any is left out, so all services together get little. */
   Selection selectBeforePages(List<Holding> builds, LongSupplier clockMs) {
-    return select(builds, SERVICE_BYTES, fills(2 * PAGE_BYTES, clockMs));
+    return select(builds, fills(2 * PAGE_BYTES, clockMs));
   }
 
   /** Notes that must come from the disk end a page sooner, since a caller waits only so long. */

@@ -12,16 +12,6 @@ public interface Reply {
   /** The builds that the client's key reaches. Its request is about no other. */
   Scope scope();
 
-  /** See {@link fleetwarm.protocol.Incoming#needsWholeStatus}. */
-  default boolean needsWholeStatus() {
-    return false;
-  }
-
-  /** See {@link fleetwarm.protocol.Incoming#confirmsTruly}. */
-  default boolean confirmsTruly() {
-    return true;
-  }
-
   /** How long the request took to arrive. Ask as it is handed over, on that thread. */
   default long uploadMs() {
     return 0;

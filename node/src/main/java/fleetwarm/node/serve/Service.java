@@ -260,7 +260,7 @@ public final class Service {
       usage.touch(publish.fingerprint(), cohortOf(publish));
     } else if (request instanceof Request.Follow follow && !Onlooker.isMarked(follow.cohort())) {
       usage.touch(follow.fingerprint(), follow.cohort());
-      if (follow.state().equals(Census.REVOKED) && reply.confirmsTruly()) {
+      if (follow.state().equals(Census.REVOKED)) {
         confirmations.note(follow.fingerprint(), reply.caller(), context.nowMs());
       }
     } else if (request instanceof Request.FetchRoutine fetch
@@ -498,23 +498,10 @@ public final class Service {
   }
 
   private void tellStatus(Reply reply) {
-    if (reply.needsWholeStatus()) {
-      withStatus(
-          reply.scope(),
-          held -> notes.select(held, Limits.FRAME_BYTES),
-          status -> readings.answer(reply, () -> unlessCut(status.get())));
-    } else {
-      withStatus(
-          reply.scope(),
-          held -> notes.selectBeforePages(usage.lastUsedFirst(held), context::nowMs),
-          status -> readings.answer(reply, status));
-    }
-  }
-
-  private static Answer unlessCut(NodeStatus status) {
-    return status.isCut()
-        ? new Refused(Reason.INVALID, "the builds do not fit one status; use the nodes' release")
-        : status;
+    withStatus(
+        reply.scope(),
+        held -> notes.selectBeforePages(usage.lastUsedFirst(held), context::nowMs),
+        status -> readings.answer(reply, status));
   }
 
   private NoteReader.Selection mostUsed(List<Holding> held) {

@@ -6,7 +6,6 @@ import fleetwarm.client.Forerunners;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Run;
 import java.io.File;
 import java.io.IOException;
@@ -58,7 +57,6 @@ public final class CannotSeed {
       Run run = evidence.begin(cache, program, startedAtMs);
       run = new Forerunners(statuses).after(run, System.currentTimeMillis());
       admin.save(nowhere, run.with(Run.State.UNABLE, words[0]).note());
-      admin.save(nowhere, Note.cannotSeed(run.name(), words[0], run.turn() / 1_000));
     }
   }
 
