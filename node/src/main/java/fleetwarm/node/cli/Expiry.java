@@ -41,10 +41,10 @@ record Expiry(Policy policy, Set<Hash> running, long nowMs) {
   }
 
   static void warnOfUndated(List<Build> builds, PrintWriter err) {
-    int count = Newest.undated(builds).size();
+    int count = Newest.unordered(builds).size();
     if (count > 0) {
       err.printf(
-          "Warning: builds with neither a name nor a date are kept until their service has a newer one (%d).%n",
+          "Warning: builds whose order no node has noted are kept until their service has a newer one (%d).%n",
           count);
     }
   }

@@ -3,7 +3,6 @@ package fleetwarm.node.cli;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus.Build;
-import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,15 +10,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Finds the builds that may be their service's newest. The nodes' order counts. So do the seeders'
- * dates, which are all that a build has if nodes of an earlier release stored it.
+ * Finds the builds that may be their service's newest, by the order in which the nodes have stamped
+ * them. A build in doubt counts too.
  */
 final class Newest {
   private Newest() {}
@@ -33,32 +29,41 @@ final class Newest {
     Map<String, Integer> forgotten = forgottenByOwner(all);
     forgotten.replaceAll((owner, count) -> Math.min(count, mostRollbacks));
     List<Build> builds = withCode(all);
-    Set<Hash> newest = new HashSet<>(undated(builds));
-    newest.addAll(last(builds, build -> build.notes().order(Milestone.NAMED)));
-    newest.addAll(last(builds, build -> build.notes().order(Milestone.SEEDED)));
-    newest.addAll(lastSaved(builds, forgotten, build -> build.notes().order(Milestone.SAVED)));
-    newest.addAll(last(builds, build -> build.notes().lastNamedAtS()));
-    newest.addAll(last(builds, Newest::lastTurn));
-    newest.addAll(lastSaved(builds, forgotten, build -> build.notes().firstSavedAtS()));
     List<Build> finished =
         builds.stream().filter(build -> build.notes().seededPercent() == 100).toList();
-    newest.addAll(last(finished, build -> build.notes().order(Milestone.SEEDED)));
-    newest.addAll(last(finished, Newest::lastTurn));
+    Set<Hash> newest = new HashSet<>(unordered(builds));
+    newest.addAll(lastSaved(builds, forgotten));
+    newest.addAll(last(builds, Milestone.NAMED));
+    newest.addAll(last(builds, Milestone.SEEDED));
+    newest.addAll(last(finished, Milestone.SEEDED));
     return newest;
   }
 
-  /** Any of them may be its service's newest, as no release that tells dates has seeded one. */
-  static List<Hash> undated(List<Build> builds) {
-    Set<List<String>> dated =
-        builds.stream()
-            .filter(build -> build.notes().firstSavedAtS() > 0)
-            .flatMap(Newest::programsOf)
-            .collect(Collectors.toSet());
-    return withCode(builds).stream()
-        .filter(build -> !build.service().isEmpty() && build.notes().names().isEmpty())
-        .filter(build -> !programsOf(build).allMatch(dated::contains))
-        .map(Build::fingerprint)
-        .toList();
+  /**
+   * Those that nodes before 0.6 have stored, and so have no stamp. Each may be the newest until its
+   * service has a build with a stamp from after its seeder's dates.
+   */
+  static List<Hash> unordered(List<Build> builds) {
+    Lineages later = new Lineages(/* isOneService= */ false);
+    List<Hash> unordered = new ArrayList<>();
+    for (Build build : latestFirst(withCode(builds), Newest::stampOrDateMs)) {
+      if (stampOf(build) > 0) {
+        var unused = later.keeps(build, 1);
+      } else if (later.wouldKeep(build, 1) && !Lineages.servicesOf(build).isEmpty()) {
+        unordered.add(build.fingerprint());
+      }
+    }
+    return unordered;
+  }
+
+  private static long stampOf(Build build) {
+    return Math.max(build.notes().order(Milestone.SAVED), build.notes().order(Milestone.NAMED));
+  }
+
+  /** A stamp is at least the millisecond at which it was made. */
+  private static long stampOrDateMs(Build build) {
+    long dateS = Math.max(build.notes().lastNamedAtS(), build.notes().firstSavedAtS());
+    return stampOf(build) > 0 ? stampOf(build) : 1_000 * dateS;
   }
 
   /** Counts the retired builds whose code no member knows. */
@@ -77,26 +82,21 @@ final class Newest {
         .toList();
   }
 
-  private static Stream<List<String>> programsOf(Build build) {
-    return Lineages.programsOf(build).stream().map(program -> List.of(build.service(), program));
-  }
-
   /**
    * The build that was saved last may hold an old release: on another kind of JVM, or seeded again
    * after it was retired. So the last release that is known to be new counts too, with all that
    * came after it. Each forgotten build may be one that looks new, so one more counts for each.
    */
-  private static List<Hash> lastSaved(
-      List<Build> builds, Map<String, Integer> forgotten, ToLongFunction<Build> date) {
+  private static List<Hash> lastSaved(List<Build> builds, Map<String, Integer> forgotten) {
     Map<List<String>, Long> debuts = new HashMap<>();
     Set<List<String>> returned = new HashSet<>();
     for (Build build : builds) {
-      debuts.merge(releaseOf(build), date.applyAsLong(build), Math::min);
+      debuts.merge(releaseOf(build), build.notes().order(Milestone.SAVED), Math::min);
       if (build.epoch() > 0 || build.notes().order(Milestone.RETURNED) > 0) {
         returned.add(releaseOf(build));
       }
     }
-    List<Hash> last = last(builds, date);
+    List<Hash> last = last(builds, Milestone.SAVED);
     Lineages lineages = new Lineages(/* isOneService= */ false);
     for (Build build : latestFirst(builds, each -> debuts.getOrDefault(releaseOf(each), 0L))) {
       int places = 1 + forgotten.getOrDefault(Scope.ownerOf(build.fingerprint()), 0);
@@ -115,10 +115,10 @@ final class Newest {
         Scope.ownerOf(build.fingerprint()), code.isEmpty() ? build.fingerprint().toString() : code);
   }
 
-  private static List<Hash> last(List<Build> builds, ToLongFunction<Build> date) {
+  private static List<Hash> last(List<Build> builds, Milestone milestone) {
     Lineages lineages = new Lineages(/* isOneService= */ false);
     List<Hash> last = new ArrayList<>();
-    for (Build build : latestFirst(builds, date)) {
+    for (Build build : latestFirst(builds, each -> each.notes().order(milestone))) {
       if (lineages.keeps(build, 1)) {
         last.add(build.fingerprint());
       }
@@ -128,14 +128,5 @@ final class Newest {
 
   private static List<Build> latestFirst(List<Build> builds, ToLongFunction<Build> date) {
     return builds.stream().sorted(Comparator.comparingLong(date).reversed()).toList();
-  }
-
-  private static long lastTurn(Build build) {
-    return build.notes().notes().stream()
-        .map(Run::of)
-        .filter(Objects::nonNull)
-        .mapToLong(Run::turn)
-        .max()
-        .orElse(0);
   }
 }

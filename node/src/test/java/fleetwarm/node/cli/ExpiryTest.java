@@ -95,6 +95,20 @@ class ExpiryTest {
     assertThat(expired("* unused-for 2d")).containsExactly(oldest.toString());
   }
 
+  @Test
+  void choose_buildsWithNoStamp_keepsThoseDatedAfterTheLastStamp() throws IOException {
+    Note early = new Note(Note.Kind.PROGRAM, "Main", 10);
+    Hash before = add("pay", 3, 0, "", early);
+    add("pay", 4, 0, "", new Note(Note.Kind.PROGRAM, "Main", 30));
+    add("pay", 5, 0, "", new Note(Note.Kind.PROGRAM, "Main", 40));
+    builds.add(0, builds.remove(2));
+    assertThat(expired("* unused-for 2d")).isEmpty();
+
+    add("pay", 1, 0, "", early, firstSaved(20_000));
+    builds.add(0, builds.remove(3));
+    assertThat(expired("* unused-for 2d")).containsExactly(before.toString());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "pay"})
   void choose_oldAotCache_takesNoPlaceAndGoesOnceUnusedForADay(String service) throws IOException {
@@ -129,8 +143,8 @@ class ExpiryTest {
     return new Note(Note.Kind.ATTACHED, build.toString(), 1);
   }
 
-  private static Note firstSaved(long atS) {
-    return new Note(Note.Kind.PROGRAM, "Main", atS);
+  private static Note firstSaved(long atMs) {
+    return new Note(Note.Kind.ORDER, "SAVED", atMs);
   }
 
   @ParameterizedTest
@@ -146,7 +160,9 @@ class ExpiryTest {
     List<Note> notes = new ArrayList<>(List.of(more));
     notes.add(new Note(Note.Kind.SERVICE, service, 0));
     if (!name.isEmpty()) {
-      notes.add(new Note(Note.Kind.NAME, name, (NOW_MS - namedDaysAgo * DAY_MS) / 1_000));
+      notes.add(new Note(Note.Kind.NAME, name, 1));
+      notes.add(new Note(Note.Kind.ORDER, "NAMED", NOW_MS - namedDaysAgo * DAY_MS));
+      notes.add(new Note(Note.Kind.ORDER, "SAVED", NOW_MS - namedDaysAgo * DAY_MS));
     }
     long usedMs = NOW_MS - usedDaysAgo * DAY_MS;
     builds.add(new Build(fingerprint, 0, 1, 1, usedMs, usedMs, new BuildNotes(notes)));
