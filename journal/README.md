@@ -127,6 +127,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A company's load on five nodes](a-companys-load.md)
 - [Relays and near nodes](relays-and-near-nodes.md)
 - [Letting old builds expire](expiry.md)
+- [A record for each build, and commands that go by release](a-record-for-each-build.md)
 - [Uses that are lost with a disk](lost-uses.md)
 - [Changing the members](changing-members.md)
 - [What a rollout costs the nodes](what-a-rollout-costs-the-nodes.md)

@@ -117,10 +117,12 @@ final class InspectCommand {
     if (classPath != null) {
       return Hash.wrap(BuildClasses.read(classPath).fingerprint());
     }
-    return build != null ? build : lastNamed(admin.status(), cache.name());
+    return build != null
+        ? build
+        : lastNamed(admin.status(cache.name(), /* hurries= */ false), cache.name());
   }
 
-  /** Of several builds with one name, the last to get it counts, as for {@code await}. */
+  /** Of several builds with one name, the last to get it counts. */
   private static Hash lastNamed(List<CacheAdmin.NodeAnswer> answers, String name)
       throws IOException {
     List<NodeStatus> statuses =

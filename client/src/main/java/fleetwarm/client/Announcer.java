@@ -38,7 +38,8 @@ final class Announcer {
 
   private Traits traits = Traits.NONE;
   private boolean traitsStored;
-  private long savedCodeAtS;
+  private boolean hasSavedCode;
+  private long firstCodeAtS;
   private long firstEpoch = UNKNOWN;
   private long epoch = UNKNOWN;
   private boolean watchesEpoch;
@@ -92,8 +93,21 @@ final class Announcer {
     return isSeeder() && !lacksTurn && vouchedTurn >= run.turn();
   }
 
+  /**
+   * What must go with code, or null. By its traits the nodes tell whether a build's release is
+   * revoked, so they must have no code without them.
+   */
+  synchronized @Nullable Note traitsForCode() {
+    return traitsStored || traits.isEmpty() ? null : traitsNote();
+  }
+
+  private Note traitsNote() {
+    firstCodeAtS = firstCodeAtS != 0 ? firstCodeAtS : System.currentTimeMillis() / 1_000;
+    return new Note(Note.Kind.TRAITS, traits.text(), firstCodeAtS);
+  }
+
   synchronized void savedCode() {
-    savedCodeAtS = savedCodeAtS != 0 ? savedCodeAtS : System.currentTimeMillis() / 1_000;
+    hasSavedCode = true;
     sawCode();
   }
 
@@ -198,7 +212,7 @@ final class Announcer {
       notes.add(new Note(Note.Kind.NAME, run.name(), atS));
     }
     if (owesTraits()) {
-      notes.add(new Note(Note.Kind.TRAITS, traits.text(), savedCodeAtS));
+      notes.add(traitsNote());
     }
     return notes;
   }
@@ -208,7 +222,7 @@ final class Announcer {
   }
 
   private boolean owesTraits() {
-    return savedCodeAtS != 0 && !traitsStored && !traits.isEmpty();
+    return hasSavedCode && !traitsStored && !traits.isEmpty();
   }
 
   /** Null if the cache knows all. */

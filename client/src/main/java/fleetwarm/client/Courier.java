@@ -134,8 +134,9 @@ public final class Courier {
   /** Nodes that are cut off from each other are not ready, but they still save. */
   List<NodeStatus> survey(boolean onlyReady) throws InterruptedException {
     followMembers();
-    Broadcast broadcast = new Broadcast(links.all(), new Request.Status(), patience.begin());
-    StatusPages pages = StatusPages.ofRuns(config.run().name());
+    Request.Status request = new Request.Status(config.run().name());
+    Broadcast broadcast = new Broadcast(links.all(), request, patience.begin());
+    StatusPages pages = new StatusPages(request);
     List<Member> heard = new ArrayList<>();
     List<NodeStatus> statuses = new ArrayList<>();
     for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {

@@ -33,6 +33,16 @@ public final class Parcel {
     return parcel;
   }
 
+  /** Returns whether there was room, which there is unless one entry has passed the limit. */
+  boolean addBesideCode(Note note, CacheClient.Config config) {
+    if (bytes > MAX_BYTES) {
+      return false;
+    }
+    entries.add(note.entry(config.fingerprint(), config.cohort()));
+    chunks.put(note.chunk().hash(), note.chunk());
+    return true;
+  }
+
   /** Returns whether there was room, which there always is for the first. */
   boolean add(Entry entry, List<Chunk> itsChunks) {
     long size = bytes + entry.encoded().length;

@@ -1,6 +1,7 @@
 package fleetwarm.client;
 
 import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
@@ -183,12 +184,18 @@ final class Publisher extends Thread {
     if (batch.isEmpty()) {
       return true;
     }
+    List<Entry> code = List.copyOf(parcel.entries);
+    Note traits = announcer.traitsForCode();
+    boolean hasTraits = traits != null && parcel.addBesideCode(traits, config);
     long startNs = System.nanoTime();
     Courier.Outcome outcome = courier.deliver(parcel);
     if (outcome == Courier.Outcome.SAVED) {
       learnEpoch();
+      if (traits != null && hasTraits) {
+        announcer.saw(traits);
+      }
       announcer.savedCode();
-      audit.saved(parcel.entries);
+      audit.saved(code);
       for (Publication publication : batch) {
         borrowed.drop(publication.replaces);
         outbox.end(publication, Publication.State.SAVED, courier.epoch());

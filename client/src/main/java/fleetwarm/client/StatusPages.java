@@ -14,21 +14,12 @@ import org.jspecify.annotations.Nullable;
  * node counts as having answered only once its list has ended. It belongs to one thread.
  */
 public final class StatusPages {
-  private final @Nullable String runName;
+  private final Request.Status wanted;
   private final Map<Link, NodeStatus> begun = new HashMap<>();
   private final Map<Call, NodeStatus> completed = new HashMap<>();
 
-  private StatusPages(@Nullable String runName) {
-    this.runName = runName;
-  }
-
-  public static StatusPages ofAllBuilds() {
-    return new StatusPages(null);
-  }
-
-  /** Spares a service's heap: of pages it keeps only the builds with runs of this name. */
-  static StatusPages ofRuns(String name) {
-    return new StatusPages(name);
+  public StatusPages(Request.Status wanted) {
+    this.wanted = wanted;
   }
 
   /** Returns the status that the event completes. Otherwise it may ask for the next page. */
@@ -40,14 +31,28 @@ public final class StatusPages {
       } else if (told.isCut()) {
         begin(call.link, told, broadcast);
       } else {
-        completed.put(call, told);
+        completed.put(call, told.with(wantedIn(told)));
       }
+    } else if (call.request instanceof Request.Status asked
+        && !asked.name().isEmpty()
+        && Call.isOfAnEarlierRelease(call.problem())) {
+      broadcast.send(call.link, new Request.Status());
     }
     return completedBy(call);
   }
 
   public @Nullable NodeStatus completedBy(Call call) {
     return completed.get(call);
+  }
+
+  private List<NodeStatus.Build> wantedIn(NodeStatus status) {
+    List<NodeStatus.Build> builds = new ArrayList<>();
+    for (NodeStatus.Build build : status.builds()) {
+      if (wanted.covers(build.notes())) {
+        builds.add(build);
+      }
+    }
+    return builds;
   }
 
   private void begin(Link link, NodeStatus node, Broadcast broadcast) {
@@ -65,11 +70,7 @@ public final class StatusPages {
     } else if (builds.isEmpty()) {
       completed.put(call, page.with(soFar.builds()));
     } else {
-      for (NodeStatus.Build build : builds) {
-        if (runName == null || !build.notes().runs(runName).isEmpty()) {
-          soFar.builds().add(build);
-        }
-      }
+      soFar.builds().addAll(wantedIn(page));
       broadcast.renew();
       broadcast.send(
           call.link, new Request.StatusPage(builds.get(builds.size() - 1).fingerprint()));

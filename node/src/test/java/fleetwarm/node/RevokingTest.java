@@ -130,13 +130,13 @@ class RevokingTest {
   }
 
   @Test
-  void statusInAHurry_aNodeHangs_doesWithoutIt() throws Exception {
+  void status_inAHurryWhileANodeHangs_doesWithoutIt() throws Exception {
     cluster.stop(0);
     // It takes connections, and never reads them. The tool's own timeout would outlast the test.
     try (ServerSocket hung = new ServerSocket(cluster.address(0).port());
         CacheAdmin patient = new CacheAdmin(cluster.addresses(), cluster.key, Duration.ofDays(1))) {
       assertThat(hung.isBound()).isTrue();
-      assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), patient::statusInAHurry))
+      assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), () -> patient.status("", true)))
           .map(answer -> answer.status() != null)
           .containsExactly(false, true, true);
     }

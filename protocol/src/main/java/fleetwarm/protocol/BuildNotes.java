@@ -94,7 +94,7 @@ public record BuildNotes(List<Note> notes) {
       case NAME -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
       case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR -> 1;
-      case PROGRAM -> MAX_PROGRAMS;
+      case PROGRAM, ROUND -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
       case ATTACHED -> MAX_NOTES;
@@ -117,6 +117,7 @@ public record BuildNotes(List<Note> notes) {
             || note.kind() == Note.Kind.RUN
             || note.kind() == Note.Kind.PROGRAM
             || note.kind() == Note.Kind.ORDER
+            || note.kind() == Note.Kind.ROUND
             || note.kind() == Note.Kind.ATTACHED
         ? note.text()
         : note.subject();
@@ -133,6 +134,9 @@ public record BuildNotes(List<Note> notes) {
   }
 
   public BuildNotes and(BuildNotes other) {
+    if (notes.equals(other.notes)) {
+      return this;
+    }
     List<Note> both = new ArrayList<>(notes);
     both.addAll(other.notes);
     return new BuildNotes(both);
@@ -143,9 +147,19 @@ public record BuildNotes(List<Note> notes) {
     return notes.stream().filter(note -> note.kind() == Note.Kind.NAME).map(Note::text).toList();
   }
 
+  /** The latest, or the empty string. */
+  public String name() {
+    return textOf(Note.Kind.NAME);
+  }
+
   /** When the build got this name, in seconds of the epoch; 0 if it has not. */
   public long namedAtS(String name) {
     return Math.max(0, namedAtS(name, notes));
+  }
+
+  /** Whether it has this name, or a run of it. */
+  public boolean mentions(String name) {
+    return namedAtS(name, notes) >= 0 || !runs(name).isEmpty();
   }
 
   /** When the build got its latest name; 0 if it has none. */
@@ -217,6 +231,11 @@ public record BuildNotes(List<Note> notes) {
     List<Note> runs = notes.stream().filter(note -> note.kind() == Note.Kind.RUN).toList();
     return (runs.size() >= MAX_RUNS || notes.size() == MAX_NOTES)
         && runs.indexOf(run.note()) == runs.size() - 1;
+  }
+
+  /** The number of each cohort's {@link Note.Kind#ROUND}. */
+  public List<Long> rounds() {
+    return notes.stream().filter(note -> note.kind() == Note.Kind.ROUND).map(Note::number).toList();
   }
 
   public Repair repair() {

@@ -83,7 +83,7 @@ public record NodeStatus(
       return Scope.ownerOf(fingerprint).isEmpty() ? "" : notes.textOf(Note.Kind.SERVICE);
     }
 
-    Build with(BuildNotes other) {
+    public Build with(BuildNotes other) {
       return new Build(
           fingerprint, epoch, entries, bytes, lastUsedEpochMs, lastSeenInUseEpochMs, other);
     }

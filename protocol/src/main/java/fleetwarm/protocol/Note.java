@@ -60,7 +60,12 @@ public record Note(Kind kind, String text, long number) {
     /** The build's {@link Traits#PROCESSOR}. Only a status has it. */
     PROCESSOR,
     /** See {@link Repair}. */
-    REPAIR;
+    REPAIR,
+    /**
+     * The text stands for a cohort, and the number for how far its automatic seeding is. Only a
+     * status has it.
+     */
+    ROUND;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {
@@ -87,7 +92,7 @@ public record Note(Kind kind, String text, long number) {
 
     /** Whether a node derives it for its status, so that it is never stored. */
     public boolean isDerived() {
-      return this == PROGRAM || this == CODE || this == ORDER || this == PROCESSOR;
+      return this == PROGRAM || this == CODE || this == ORDER || this == PROCESSOR || this == ROUND;
     }
 
     /** Whether an odd number sets it, and a higher even one clears it. */

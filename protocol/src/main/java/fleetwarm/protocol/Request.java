@@ -33,7 +33,7 @@ public sealed interface Request {
           case FetchRoutine.KIND -> FetchRoutine.read(in);
           case FetchName.KIND -> new FetchName(Hash.read(in), Hash.read(in));
           case Report.KIND -> Report.read(in);
-          case Status.KIND -> new Status();
+          case Status.KIND -> new Status(in.remaining() == 0 ? "" : in.string());
           case StatusPage.KIND -> new StatusPage(Fields.readFlag(in) ? Hash.read(in) : null);
           case Retire.KIND -> Retire.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
@@ -303,12 +303,24 @@ public sealed interface Request {
   }
 
   /** Answered by {@link NodeStatus}, also by a node that is not ready. */
-  record Status() implements Request {
+  record Status(String name) implements Request {
     static final int KIND = 6;
+
+    public Status() {
+      this("");
+    }
+
+    /** With a name it asks only for the builds that mention it. A node of 0.6 cannot read that. */
+    public boolean covers(BuildNotes build) {
+      return name.isEmpty() || build.mentions(name);
+    }
 
     @Override
     public void write(ByteWriter out) {
       out.u8(KIND);
+      if (!name.isEmpty()) {
+        out.string(name);
+      }
     }
   }
 

@@ -93,8 +93,11 @@ public record Run(
 
   /** Returns null for another kind of note, or one that a later release has written. */
   public static @Nullable Run of(Note note) {
+    if (note.kind() != Note.Kind.RUN) {
+      return null;
+    }
     String[] fields = note.text().split("\t", -1);
-    if (note.kind() == Note.Kind.RUN && fields.length == FIELDS) {
+    if (fields.length == FIELDS) {
       for (State state : State.values()) {
         if (fields[0].equals("" + state.ordinal())) {
           return new Run(

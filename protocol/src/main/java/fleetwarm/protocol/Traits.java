@@ -88,9 +88,17 @@ public final class Traits {
 
   /** What is the same for the builds of one release, whatever their JVMs. It may be empty. */
   public String release() {
-    String code = values.getOrDefault(CODE, "");
-    String name = values.get(NAME);
-    return name == null ? code : code + " " + Hash.of(name.getBytes(UTF_8)).prefix();
+    return values.getOrDefault(CODE, "") + (values.containsKey(NAME) ? anyRelease() : "");
+  }
+
+  /** The {@link #releaseNamed} of its name. */
+  public String anyRelease() {
+    return releaseNamed(values.getOrDefault(NAME, ""));
+  }
+
+  /** Stands for a release of this name whose code is not known. */
+  public static String releaseNamed(String name) {
+    return " " + Hash.of(name.getBytes(UTF_8)).prefix();
   }
 
   /** Whether a {@link #release} is of builds whose fingerprints hold a name. */

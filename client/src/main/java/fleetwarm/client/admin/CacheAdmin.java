@@ -136,19 +136,40 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Asks every address, and returns the answers in their order. No other cluster's is ready. */
   public List<NodeAnswer> status() throws InterruptedException {
-    return status(/* hurries= */ false);
+    return status("", /* hurries= */ false);
   }
 
-  /** The same, but once a confirmed majority has answered, the others get only a moment more. */
-  public List<NodeAnswer> statusInAHurry() throws InterruptedException {
-    return status(/* hurries= */ true);
+  /**
+   * The same, but it may leave out the builds that do not mention this name, unless that is empty.
+   *
+   * @param hurries whether the others get only a moment more once a confirmed majority has answered
+   */
+  public List<NodeAnswer> status(String name, boolean hurries) throws InterruptedException {
+    List<NodeAnswer> answers = status(new Request.Status(name), hurries);
+    // A node that lacks a build's name may still be the only one to know of its retire or its pin.
+    return name.isEmpty() || listTheSameBuilds(answers)
+        ? answers
+        : status(new Request.Status(), hurries);
   }
 
-  private List<NodeAnswer> status(boolean hurries) throws InterruptedException {
+  private static boolean listTheSameBuilds(List<NodeAnswer> answers) {
+    return answers.stream()
+            .map(NodeAnswer::status)
+            .filter(Objects::nonNull)
+            .map(
+                status ->
+                    status.builds().stream().map(NodeStatus.Build::fingerprint).sorted().toList())
+            .distinct()
+            .count()
+        <= 1;
+  }
+
+  private List<NodeAnswer> status(Request.Status request, boolean hurries)
+      throws InterruptedException {
     links.renew();
     for (int round = 1; ; round++) {
-      StatusPages pages = StatusPages.ofAllBuilds();
-      List<Call> calls = statusOfEach(pages, hurries);
+      StatusPages pages = new StatusPages(request);
+      List<Call> calls = statusOfEach(request, pages, hurries);
       if (calls.stream().anyMatch(call -> pages.completedBy(call) == null)) {
         network.bearings.noteFailure();
       }
@@ -174,11 +195,12 @@ public final class CacheAdmin implements AutoCloseable {
     return network.bearings.objectionTo(Objects.requireNonNull(answered.sender()));
   }
 
-  private List<Call> statusOfEach(StatusPages pages, boolean hurries) throws InterruptedException {
+  private List<Call> statusOfEach(Request request, StatusPages pages, boolean hurries)
+      throws InterruptedException {
     Call[] calls = new Call[links.size()];
     List<Link> left = links.all();
     for (int round = 0; round < MOST_HUNG_HOSTS && !left.isEmpty(); round++) {
-      Broadcast broadcast = new Broadcast(left, new Request.Status(), Clock.after(timeoutMs));
+      Broadcast broadcast = new Broadcast(left, request, Clock.after(timeoutMs));
       boolean hasHurried = awaitStatuses(broadcast, pages, hurries);
       broadcast.calls().forEach(call -> calls[call.link.index] = call);
       if (hasHurried) {

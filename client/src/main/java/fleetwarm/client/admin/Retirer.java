@@ -97,7 +97,7 @@ final class Retirer {
         problem =
             others.isEmpty()
                 ? whyAllAnswersFallShort(request.step())
-                : others.stream().map(Retirer::problemOf).collect(Collectors.joining("; "));
+                : others.stream().map(Call::problem).collect(Collectors.joining("; "));
         return;
       }
       if (event.kind() == Call.Kind.ANSWERED
@@ -107,13 +107,6 @@ final class Retirer {
       }
     }
     problem = "a member did not hold the build until its vote";
-  }
-
-  private static String problemOf(Call call) {
-    String problem = call.problem();
-    return Call.isOfAnEarlierRelease(problem)
-        ? problem + ", as a node of an earlier release does: upgrade every node first"
-        : problem;
   }
 
   private static String whyAllAnswersFallShort(Step step) {

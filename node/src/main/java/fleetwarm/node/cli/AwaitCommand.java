@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
           + "has saved its code.",
       "The seeder's --while, --requests or --batch says who vouches, or else 'fleetwarm vouch' does. "
           + "The exit status is 0 once the build is seeded, and otherwise 1, with the reason.",
-      "Give the seeder and this command the same new --run each time."
+      "Give the seeder and this command the same new --run each time, or give --auto-seed."
     },
     footerHeading = "%nExample:%n",
     footer =
@@ -42,6 +42,12 @@ final class AwaitCommand implements Callable<Integer> {
       description = "How long to wait: 0s, 90s, 15m. Default: 10m.")
   Duration timeout = Duration.ofMinutes(10);
 
+  @Option(
+      names = "--auto-seed",
+      description =
+          "In place of --run: wait for the seeders that the nodes choose. The name must be this release's alone.")
+  boolean isAutomatic;
+
   @Option(names = "--latest", hidden = true)
   boolean takesLatest;
 
@@ -51,7 +57,9 @@ final class AwaitCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     CommandLine command = Objects.requireNonNull(spec).commandLine();
     run.check(command);
-    if (run.id.isEmpty() || takesLatest) {
+    if (isAutomatic && command.getParseResult().hasMatchedOption("--run")) {
+      throw new ParameterException(command, "Give either --run or --auto-seed");
+    } else if ((run.id.isEmpty() && !isAutomatic) || takesLatest) {
       throw new ParameterException(
           command,
           "await cannot tell your seeder from an earlier one: give both the same new --run, or set FLEETWARM_RUN. --latest and FLEETWARM_AWAIT_LATEST are gone.");
@@ -60,8 +68,11 @@ final class AwaitCommand implements Callable<Integer> {
     try (CacheAdmin admin = cache.connect()) {
       while (true) {
         boolean isLate = timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNs)) <= 0;
-        Survey survey = new Survey(admin.status());
-        Verdict verdict = run.in(survey).verdict();
+        Survey survey = new Survey(admin.status(run.name, /* hurries= */ false));
+        Verdict verdict =
+            isAutomatic
+                ? Progress.verdict(survey, Fleet.of(admin.census(survey.answering())), run.name)
+                : run.in(survey).verdict();
         if (survey.isServing() && verdict.outcome() == Outcome.SEEDED) {
           command.getOut().println(verdict.words());
           return 0;

@@ -57,7 +57,7 @@ final class ExpireCommand implements Callable<Integer> {
     CommandLine command = Objects.requireNonNull(spec).commandLine();
     Policy policy = Policy.read(file);
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = Survey.ofAll(admin);
+      Survey survey = Survey.ofAll(admin, null);
       List<Build> builds = survey.builds();
       // The service that a misspelt line is meant for would fall under the line for all others.
       // A service's own key sees no build of the other lines.

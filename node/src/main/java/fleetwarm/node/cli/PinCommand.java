@@ -3,6 +3,7 @@ package fleetwarm.node.cli;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ import picocli.CommandLine.Spec;
 abstract class PinCommand implements Callable<Integer> {
   @Command(
       name = "pin",
-      description = "Keep a build from being retired, such as the one that a rollback would need.",
+      description =
+          "Keep a release from being retired, with its later builds on other kinds of JVM.",
       footerHeading = "%nExample:%n",
       footer = "  fleetwarm pin --cache a:7400,b:7400,c:7400 pay-1.4.1")
   static final class Pin extends PinCommand {
@@ -27,7 +29,7 @@ abstract class PinCommand implements Callable<Integer> {
 
   @Command(
       name = "unpin",
-      description = "Let a pinned build be retired again.",
+      description = "Let a pinned release be retired again.",
       footerHeading = "%nExample:%n",
       footer = "  fleetwarm unpin --cache a:7400,b:7400,c:7400 pay-1.4.1")
   static final class Unpin extends PinCommand {
@@ -52,8 +54,9 @@ abstract class PinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = Survey.ofMajority(admin);
-      for (Build build : survey.find(wanted)) {
+      Survey survey = Survey.ofMajority(admin, wanted);
+      List<Build> builds = survey.findRelease(wanted);
+      for (Build build : pinned ? builds : Releases.withPinnedTwins(builds, survey.builds())) {
         change(build, survey, admin);
       }
     }

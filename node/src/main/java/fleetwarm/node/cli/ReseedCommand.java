@@ -32,7 +32,7 @@ final class ReseedCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (CacheAdmin admin = cache.connect()) {
-      List<Build> builds = Survey.ofMajority(admin).find(wanted);
+      List<Build> builds = Survey.ofMajority(admin, wanted).findRelease(wanted);
       builds.forEach(ReseedCommand::check);
       for (Build build : builds) {
         admin.reseed(build);

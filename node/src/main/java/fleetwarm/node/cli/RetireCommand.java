@@ -79,7 +79,7 @@ final class RetireCommand implements Callable<Integer> {
     }
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = Survey.ofAll(admin);
+      Survey survey = Survey.ofAll(admin, wanted);
       long cutoffMs =
           unusedFor == null ? Long.MAX_VALUE : System.currentTimeMillis() - unusedFor.toMillis();
       List<Build> builds =

@@ -101,12 +101,18 @@ final class RevokeCommand implements Callable<Integer> {
     checkOptions(command);
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = Survey.ofMajority(admin.statusInAHurry()).byMajority();
+      Survey survey = survey(admin, wanted);
       List<Build> builds = new ArrayList<>(buildsIn(survey));
       revoke(admin, builds, out);
       checkOldLifts(builds);
-      List<Build> latecomers = revokeReleases(admin, builds);
+      Set<Hash> standIns = standInsFor(builds);
+      Survey all = revokeReleases(admin, standIns, survey);
+      List<Build> latecomers =
+          all.builds().stream().filter(build -> isLatecomer(build, builds, standIns)).toList();
       revoke(admin, latecomers, out);
+      if (builds.stream().anyMatch(this::hasOnlyTheName)) {
+        out.println("revoked every later build named '" + wanted + "', as one has no code yet");
+      }
       builds.addAll(latecomers);
       Count count = awaitCount(admin, survey, builds);
       out.printf(
@@ -115,8 +121,8 @@ final class RevokeCommand implements Callable<Integer> {
       count.problems().forEach(problem -> out.println("not counted at " + problem));
       out.flush();
       check(count);
-      checkRetiredTwins(admin, survey, builds.get(0));
-      checkTwinsWithManyNames(survey, builds);
+      checkRetiredTwins(admin, all, builds.get(0));
+      checkTwinsWithManyNames(all, builds);
     }
     return 0;
   }
@@ -137,7 +143,6 @@ final class RevokeCommand implements Callable<Integer> {
     }
   }
 
-  /** One release is a build for each kind of processor, collector and heap that it runs with. */
   private List<Build> buildsIn(Survey survey) throws IOException {
     List<Build> named = survey.named(wanted);
     NodeStatus.checkOneService(named, wanted);
@@ -159,30 +164,36 @@ final class RevokeCommand implements Callable<Integer> {
     out.flush();
   }
 
-  /**
-   * Given a name, it has the nodes revoke each later build of the same code and name. Returns those
-   * that have come since the first survey, which the nodes may have let pass.
-   */
-  private List<Build> revokeReleases(CacheAdmin admin, List<Build> revoked)
+  private static Survey survey(CacheAdmin admin, @Nullable String wanted)
       throws IOException, InterruptedException {
-    Set<Hash> standIns =
-        revoked.stream()
-            .filter(build -> build.notes().names().contains(wanted))
-            .filter(build -> Traits.isNamed(build.notes().code()))
-            .map(RevokeCommand::standInFor)
-            .collect(Collectors.toSet());
-    if (standIns.isEmpty()) {
-      return List.of();
-    }
+    return Survey.ofMajority(Survey.ask(admin, wanted, /* hurries= */ true)).byMajority();
+  }
+
+  private boolean hasOnlyTheName(Build build) {
+    return Releases.hasOnlyAName(build) && build.notes().name().equals(wanted);
+  }
+
+  /** Given a name, they stand for the later builds of the same code and name. */
+  private Set<Hash> standInsFor(List<Build> revoked) {
+    return revoked.stream()
+        .filter(build -> build.notes().names().contains(wanted))
+        .filter(build -> Traits.isNamed(build.notes().code()) || hasOnlyTheName(build))
+        .map(
+            build ->
+                standIn(
+                    build,
+                    hasOnlyTheName(build) ? Traits.releaseNamed(wanted) : build.notes().code()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Given a name, it returns a survey of all builds from after the stand-ins were revoked. */
+  private Survey revokeReleases(CacheAdmin admin, Set<Hash> standIns, Survey first)
+      throws IOException, InterruptedException {
     try {
       for (Hash standIn : standIns) {
         admin.revoke(new Build(standIn, 0, 0, 0, 0, 0, BuildNotes.NONE));
       }
-      Set<Hash> known = revoked.stream().map(Build::fingerprint).collect(Collectors.toSet());
-      return Survey.ofMajority(admin.statusInAHurry()).byMajority().builds().stream()
-          .filter(build -> standIns.contains(standInFor(build)))
-          .filter(build -> !known.contains(build.fingerprint()))
-          .toList();
+      return first.named(wanted).isEmpty() ? first : survey(admin, null);
     } catch (IOException e) {
       throw new IOException(
           "the revocation is saved, but may not cover later builds of this release, so run this again: "
@@ -191,8 +202,15 @@ final class RevokeCommand implements Callable<Integer> {
     }
   }
 
-  private static Hash standInFor(Build build) {
-    return RevokedReleases.standIn(build.fingerprint(), build.notes().code());
+  /** Whether it has come since the first survey, so that the nodes may have let it pass. */
+  private static boolean isLatecomer(Build build, List<Build> known, Set<Hash> standIns) {
+    return known.stream().noneMatch(each -> each.fingerprint().equals(build.fingerprint()))
+        && (standIns.contains(standIn(build, build.notes().code()))
+            || standIns.contains(standIn(build, Traits.releaseNamed(build.notes().name()))));
+  }
+
+  private static Hash standIn(Build build, String release) {
+    return RevokedReleases.standIn(build.fingerprint(), release);
   }
 
   private static void checkOldLifts(List<Build> builds) throws IOException {

@@ -41,6 +41,7 @@ final class SavingsCommand implements Callable<Integer> {
   private record Row(
       String fingerprint,
       String service,
+      String release,
       List<String> names,
       String verdict,
       String repair,
@@ -65,12 +66,12 @@ final class SavingsCommand implements Callable<Integer> {
     Survey survey;
     Map<Hash, Savings.Build> measured;
     try (CacheAdmin admin = cache.connect()) {
-      survey = new Survey(admin.status());
+      survey = new Survey(Survey.ask(admin, wanted, /* hurries= */ false));
       measured = bestInformed(admin.savings(survey.answering()));
     }
     List<NodeStatus.Build> builds =
         wanted != null
-            ? survey.find(wanted)
+            ? survey.findRelease(wanted)
             : survey.builds().stream()
                 .filter(build -> measured.containsKey(build.fingerprint()))
                 .toList();
@@ -88,6 +89,8 @@ final class SavingsCommand implements Callable<Integer> {
       out.println("No instance has reported. A build of under 100 instances needs --controls.");
     } else {
       builds.forEach(build -> print(rowOf(build, measured), build.notes().repair(), out));
+      Releases.ofSeveral(builds, measured.keySet())
+          .forEach(release -> printTotal(release, measured, out));
     }
     out.flush();
     return 0;
@@ -115,6 +118,7 @@ final class SavingsCommand implements Callable<Integer> {
     return new Row(
         fingerprint.toString(),
         build.service(),
+        Releases.idOf(build),
         build.notes().names(),
         figures == null ? "unknown" : figures.isSlow() ? "slow" : "ok",
         build.notes().repair().stage().label(),
@@ -123,6 +127,25 @@ final class SavingsCommand implements Callable<Integer> {
         savings.controls(),
         savings.seeders(),
         figures);
+  }
+
+  private static void printTotal(
+      List<NodeStatus.Build> release, Map<Hash, Savings.Build> measured, PrintWriter out) {
+    List<Figures> known =
+        release.stream()
+            .map(build -> rowOf(build, measured).figures())
+            .filter(Objects::nonNull)
+            .toList();
+    out.printf(
+        "%s: %d of its %d builds are measured%n",
+        release.get(0).notes().name(), known.size(), release.size());
+    if (!known.isEmpty()) {
+      print(
+          out,
+          "Cores saved by those",
+          known.stream().mapToDouble(each -> each.netCores().value()).sum(),
+          "");
+    }
   }
 
   private static void print(Row row, Repair repair, PrintWriter out) {

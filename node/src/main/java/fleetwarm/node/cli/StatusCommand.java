@@ -6,25 +6,28 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.client.admin.CacheAdmin.NodeAnswer;
+import fleetwarm.node.serve.AutoSeeding;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -32,15 +35,22 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Show the nodes of a cache, the builds that they hold, and how many instances are warm.",
-      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is 100%% once a seeder that was vouched for has saved its code. The exit status is 1 "
+      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is 100%% once a seeder has finished, and 'partly' while chosen ones work. The exit status is 1 "
           + "unless a node is ready and in touch with a majority."
     },
     footerHeading = "%nExample:%n",
     footer = "  fleetwarm status --cache a:7400,b:7400,c:7400")
 final class StatusCommand implements Callable<Integer> {
   private static final int MAIN_REASONS = 3;
+  private static final Gson GSON = new GsonBuilder().setPrettyPrinting().create();
 
   @Mixin CacheOptions cache = new CacheOptions();
+
+  @Parameters(
+      paramLabel = "BUILD",
+      arity = "0..1",
+      description = Survey.BUILD_HELP + " Default: all.")
+  @Nullable String wanted;
 
   @Option(names = "--json", description = "Print one JSON object in place of tables.")
   boolean json;
@@ -52,17 +62,28 @@ final class StatusCommand implements Callable<Integer> {
     Survey survey;
     List<Fleet> fleets;
     try (CacheAdmin admin = cache.connect()) {
-      survey = new Survey(admin.status());
+      survey = new Survey(Survey.ask(admin, wanted, /* hurries= */ false));
       fleets = Fleet.of(admin.census(survey.answering()));
     }
-    PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+    List<Build> builds =
+        wanted == null || !survey.isServing() ? survey.builds() : survey.matching(wanted);
+    Map<Hash, Build> shown =
+        builds.stream().collect(Collectors.toMap(Build::fingerprint, build -> build));
+    fleets =
+        fleets.stream()
+            .filter(fleet -> wanted == null || shown.containsKey(fleet.fingerprint()))
+            .toList();
+    PrintWriter out =
+        new PrintWriter(new BufferedWriter(Objects.requireNonNull(spec).commandLine().getOut()));
     if (json) {
-      out.println(new GsonBuilder().setPrettyPrinting().create().toJson(toJson(survey, fleets)));
+      GSON.toJson(toJson(survey, builds, fleets), out);
+      out.println();
     } else {
       printNodes(survey, out);
-      printBuilds(survey.builds(), out);
-      printFleets(fleets, survey, out);
-      printRepairs(survey.builds(), out);
+      printBuilds(builds, out);
+      printFleets(fleets, shown, out);
+      printReleases(fleets, shown, out);
+      printSeedings(builds, fleets, out);
       survey.warnings().forEach(warning -> out.println("Warning: " + warning + "."));
     }
     out.flush();
@@ -134,7 +155,7 @@ final class StatusCommand implements Callable<Integer> {
           build.entries(),
           Units.size(build.bytes()),
           used,
-          notes.names().isEmpty() ? "-" : notes.seededPercent() + "%",
+          seededOf(build),
           notes.pinned() ? "yes" : "-",
           processorOf(build).isEmpty() ? "-" : processorOf(build),
           build.service().isEmpty() ? "-" : build.service(),
@@ -148,6 +169,14 @@ final class StatusCommand implements Callable<Integer> {
     return longest == 0 ? "%.0s" : "%-" + Math.max(longest, title.length()) + "s  ";
   }
 
+  private static String seededOf(Build build) {
+    long percent = Progress.percentOf(build);
+    if (percent < 100 && AutoSeeding.of(build.notes()).isOpen()) {
+      return "partly";
+    }
+    return percent == 0 && build.notes().names().isEmpty() ? "-" : percent + "%";
+  }
+
   private static String processorOf(Build build) {
     return build.notes().textOf(Note.Kind.PROCESSOR);
   }
@@ -159,18 +188,17 @@ final class StatusCommand implements Callable<Integer> {
     return notes.names().isEmpty() ? "-" : String.join(", ", notes.names());
   }
 
-  private static void printFleets(List<Fleet> fleets, Survey survey, PrintWriter out) {
+  private static void printFleets(List<Fleet> fleets, Map<Hash, Build> builds, PrintWriter out) {
     if (!fleets.isEmpty()) {
       out.println();
     }
-    Map<Hash, List<String>> namesOfBuilds = new HashMap<>();
-    survey.builds().forEach(build -> namesOfBuilds.put(build.fingerprint(), build.notes().names()));
     for (Fleet fleet : fleets) {
-      List<String> names = namesOfBuilds.getOrDefault(fleet.fingerprint(), List.of());
+      Build build = builds.get(fleet.fingerprint());
+      String name = build == null ? "" : build.notes().name();
       out.printf(
           "%.16s%s: %d of %d instances are warm%n",
           fleet.fingerprint(),
-          names.isEmpty() ? "" : " (" + names.get(0) + ")",
+          name.isEmpty() ? "" : " (" + name + ")",
           fleet.warm(),
           fleet.instances());
       long left = fleet.instances() - fleet.warm();
@@ -184,8 +212,28 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private static void printRepairs(List<Build> builds, PrintWriter out) {
+  private static void printReleases(List<Fleet> fleets, Map<Hash, Build> builds, PrintWriter out) {
+    Map<Hash, Fleet> running =
+        fleets.stream().collect(Collectors.toMap(Fleet::fingerprint, fleet -> fleet));
+    for (List<Build> release : Releases.ofSeveral(builds.values(), running.keySet())) {
+      List<Fleet> parts = release.stream().map(build -> running.get(build.fingerprint())).toList();
+      out.printf(
+          "%s, in all its %d builds: %d of %d instances are warm%n",
+          release.get(0).notes().name(),
+          parts.size(),
+          parts.stream().mapToLong(Fleet::warm).sum(),
+          parts.stream().mapToLong(Fleet::instances).sum());
+    }
+  }
+
+  /** A seeder that is done still counts as seeding, as it goes on publishing. */
+  private static void printSeedings(List<Build> builds, List<Fleet> fleets, PrintWriter out) {
+    Map<Hash, Long> seeders = Progress.seedersOf(fleets);
     for (Build build : builds) {
+      if (AutoSeeding.of(build.notes()) != AutoSeeding.NONE
+          && seeders.containsKey(build.fingerprint())) {
+        out.println(Progress.describe(build, seeders));
+      }
       RepairWords.of(build.notes().repair())
           .ifPresent(words -> out.println(Survey.title(build) + ": " + words));
     }
@@ -196,21 +244,21 @@ final class StatusCommand implements Callable<Integer> {
     json.addProperty("fingerprint", fleet.fingerprint().toString());
     json.addProperty("instances", fleet.instances());
     json.addProperty("warm", fleet.warm());
-    json.add("cold", new Gson().toJsonTree(fleet.reasons()));
+    json.add("cold", GSON.toJsonTree(fleet.reasons()));
     return json;
   }
 
-  private static JsonObject toJson(Survey survey, List<Fleet> fleets) {
+  private static JsonObject toJson(Survey survey, List<Build> builds, List<Fleet> fleets) {
     JsonObject json = new JsonObject();
     json.addProperty("serving", survey.isServing());
     JsonArray nodes = new JsonArray();
     survey.answers().forEach(answer -> nodes.add(toJson(answer)));
     json.add("nodes", nodes);
-    json.add("builds", toJson(survey.builds()));
+    json.add("builds", toJson(builds));
     JsonArray running = new JsonArray();
     fleets.forEach(fleet -> running.add(toJson(fleet)));
     json.add("running", running);
-    json.add("warnings", new Gson().toJsonTree(survey.warnings()));
+    json.add("warnings", GSON.toJsonTree(survey.warnings()));
     return json;
   }
 
@@ -252,11 +300,13 @@ final class StatusCommand implements Callable<Integer> {
       json.addProperty("epoch", build.epoch());
       json.addProperty("entries", build.entries());
       json.addProperty("bytes", build.bytes());
-      json.add("names", new Gson().toJsonTree(build.notes().names()));
+      json.add("names", GSON.toJsonTree(build.notes().names()));
       json.add(
           "attached_to",
-          new Gson().toJsonTree(build.notes().attachedTo().stream().map(Hash::toString).toList()));
-      json.addProperty("seeded_percent", build.notes().seededPercent());
+          GSON.toJsonTree(build.notes().attachedTo().stream().map(Hash::toString).toList()));
+      json.addProperty("seeded_percent", Progress.percentOf(build));
+      json.addProperty("auto_seeding", AutoSeeding.of(build.notes()).label());
+      json.addProperty("release", Releases.idOf(build));
       json.addProperty("pinned", build.notes().pinned());
       json.addProperty("revoked", build.notes().revoked());
       json.addProperty("repair", build.notes().repair().stage().label());

@@ -22,31 +22,47 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What the nodes said of themselves, taken together.
- *
- * @param goesByMajority whether a build is in the epoch in which a majority still serves it, though
- *     another member has retired it
- */
-record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
+/** What the nodes said of themselves, taken together. */
+final class Survey {
   static final String NOT_SERVING = "no node is ready and in touch with a majority";
   static final String BUILD_HELP = "A build's name, or 8 or more digits of its fingerprint.";
 
   /** An instance says only once that it names a minority, and may have been mended since. */
   private static final long MINORITY_SHOWN_MS = Duration.ofHours(24).toMillis();
 
+  private final List<NodeAnswer> answers;
+  private final List<Build> builds;
+
   Survey(List<NodeAnswer> answers) {
     this(answers, false);
   }
 
+  private Survey(List<NodeAnswer> answers, boolean goesByMajority) {
+    this.answers = answers;
+    builds = merge(goesByMajority ? epochsOfAMajority() : Map.of());
+  }
+
+  /** A build is in the epoch in which a majority still serves it, though another has retired it. */
   Survey byMajority() {
     return new Survey(answers, true);
   }
 
-  /** A survey that has seen everything that is saved, pins among it. */
-  static Survey ofMajority(CacheAdmin admin) throws IOException, InterruptedException {
-    return ofMajority(admin.status());
+  /** It may leave out the builds that neither have this name nor may be meant by it. */
+  static List<NodeAnswer> ask(CacheAdmin admin, @Nullable String wanted, boolean hurries)
+      throws InterruptedException {
+    return admin.status(wanted == null || mayBeDigits(wanted) ? "" : wanted, hurries);
+  }
+
+  private static boolean mayBeDigits(String wanted) {
+    return wanted.matches("\\p{XDigit}{8,64}");
+  }
+
+  /** A survey that has seen everything that is saved of the wanted builds, pins among it. */
+  static Survey ofMajority(CacheAdmin admin, String wanted)
+      throws IOException, InterruptedException {
+    return ofMajority(ask(admin, wanted, /* hurries= */ false));
   }
 
   static Survey ofMajority(List<NodeAnswer> answers) throws IOException {
@@ -62,9 +78,10 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
   }
 
   /** A survey that has seen every pin and every use that any member knows of, ready or not. */
-  static Survey ofAll(CacheAdmin admin) throws IOException, InterruptedException {
+  static Survey ofAll(CacheAdmin admin, @Nullable String wanted)
+      throws IOException, InterruptedException {
     admin.checkOneCluster();
-    Survey survey = toChange(admin.status());
+    Survey survey = toChange(ask(admin, wanted, /* hurries= */ false));
     if (!survey.has(Member::clusterSize, any -> true)) {
       throw new IOException(
           "retiring needs every member; start, replace or remove"
@@ -89,6 +106,10 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
           "releases with the same code share their entries, and '%s' is one of several: %s; to %s them all, give the fingerprint"
               .formatted(wanted, title(build), verb));
     }
+  }
+
+  List<NodeAnswer> answers() {
+    return answers;
   }
 
   List<NodeStatus> statuses() {
@@ -151,15 +172,18 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
    * seen in use come last, the latest named first.
    */
   List<Build> builds() {
-    Map<Hash, Build> builds = new HashMap<>();
-    Map<Hash, Long> served = goesByMajority ? epochsOfAMajority() : Map.of();
+    return builds;
+  }
+
+  private List<Build> merge(Map<Hash, Long> served) {
+    Map<Hash, Build> merged = new HashMap<>();
     for (NodeStatus status : NodeStatus.ofOneCluster(statuses())) {
       status.builds().stream()
           .filter(
               build -> build.epoch() <= served.getOrDefault(build.fingerprint(), Long.MAX_VALUE))
-          .forEach(build -> builds.merge(build.fingerprint(), build, Build::and));
+          .forEach(build -> merged.merge(build.fingerprint(), build, Build::and));
     }
-    return builds.values().stream()
+    return Releases.withPinsShared(List.copyOf(merged.values())).stream()
         .sorted(
             Comparator.comparingLong(Build::lastSeenInUseEpochMs)
                 .thenComparingLong(build -> build.notes().lastNamedAtS())
@@ -188,45 +212,53 @@ record Survey(List<NodeAnswer> answers, boolean goesByMajority) {
     return builds().stream().filter(build -> build.notes().names().contains(name)).toList();
   }
 
-  /**
-   * The builds that have this name or whose fingerprints start so. There is one, unless all are one
-   * release on several kinds of processor or JVM.
-   */
-  List<Build> find(String wanted) {
-    String digits = wanted.toLowerCase(Locale.ROOT);
-    boolean isHex = digits.matches("\\p{XDigit}{8,64}");
+  /** The builds that have this name or whose fingerprints start so. There is at least one. */
+  List<Build> matching(String wanted) {
+    String digits = mayBeDigits(wanted) ? wanted.toLowerCase(Locale.ROOT) : null;
     List<Build> matches =
-        builds().stream()
+        builds.stream()
             .filter(
                 build ->
                     build.notes().names().contains(wanted)
-                        || (isHex && build.fingerprint().toString().startsWith(digits)))
+                        || (digits != null && build.fingerprint().toString().startsWith(digits)))
             .toList();
-    if (matches.size() > 1 && !areOneRelease(matches, wanted)) {
+    if (matches.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no build is named '"
+              + wanted
+              + "', or has it as its first 8 or more digits; see 'fleetwarm status'");
+    }
+    return matches;
+  }
+
+  /** The same, if they are surely one release. */
+  List<Build> find(String wanted) {
+    List<Build> matches = matching(wanted);
+    checkOneRelease(matches, wanted);
+    return matches;
+  }
+
+  /** The same, with the builds that have no code yet and so may be of that release. */
+  List<Build> findRelease(String wanted) throws IOException {
+    List<Build> matches = matching(wanted);
+    checkOneRelease(
+        matches.stream()
+            .filter(build -> !(Releases.hasOnlyAName(build) && build.notes().name().equals(wanted)))
+            .toList(),
+        wanted);
+    NodeStatus.checkOneService(matches, wanted);
+    return matches;
+  }
+
+  private static void checkOneRelease(List<Build> matches, String wanted) {
+    if (matches.size() > 1 && !Releases.areOne(matches, wanted)) {
       List<String> all = matches.stream().map(Survey::title).toList();
       throw new IllegalArgumentException(
           "'"
               + wanted
               + "' fits several builds; give one's fingerprint: "
               + String.join("; ", all));
-    } else if (!matches.isEmpty()) {
-      return matches;
     }
-    throw new IllegalArgumentException(
-        "no build is named '"
-            + wanted
-            + "', or has it as its first 8 or more digits; see 'fleetwarm status'");
-  }
-
-  private static boolean areOneRelease(List<Build> builds, String name) {
-    Build first = builds.get(0);
-    return !first.notes().code().isEmpty()
-        && builds.stream()
-            .allMatch(
-                build ->
-                    build.notes().names().contains(name)
-                        && build.notes().code().equals(first.notes().code())
-                        && build.service().equals(first.service()));
   }
 
   /** Each node's state or problem. */

@@ -35,7 +35,7 @@ final class VouchCommand implements Callable<Integer> {
     CommandLine command = Objects.requireNonNull(spec).commandLine();
     run.check(command);
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = new Survey(admin.status());
+      Survey survey = new Survey(admin.status(run.name, /* hurries= */ false));
       if (!survey.isServing()) {
         throw new IOException(Survey.NOT_SERVING + " (" + survey.states() + ")");
       }

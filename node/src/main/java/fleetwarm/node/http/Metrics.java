@@ -2,6 +2,7 @@ package fleetwarm.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.node.serve.AutoSeeding;
 import fleetwarm.node.serve.Fullness;
 import fleetwarm.node.serve.Gauges;
 import fleetwarm.node.serve.Steps;
@@ -147,13 +148,29 @@ final class Metrics {
   private void setNotes(List<NodeStatus.Build> builds) {
     Gauge seeded =
         gauge(
-            "build_seeded_ratio", "Share of a named build's work in saved code.", "build", "name");
+            "build_seeded_ratio",
+            "1 once a seeder of a named build has finished.",
+            "build",
+            "name");
+    Gauge open =
+        gauge(
+            "build_seeding_entries",
+            "Entries so far, until a build's chosen seeders are done.",
+            "build",
+            "name",
+            "stage");
     seeded.clear();
+    open.clear();
     for (NodeStatus.Build build : builds) {
+      String digits = build.fingerprint().toString().substring(0, 16);
+      AutoSeeding stage = AutoSeeding.of(build.notes());
       for (String name : build.notes().names()) {
         seeded
-            .labelValues("%.16s".formatted(build.fingerprint()), name)
-            .set(build.notes().seededPercent(name) / 100.0);
+            .labelValues(digits, name)
+            .set(stage.hasFinished() ? 1 : build.notes().seededPercent(name) / 100.0);
+      }
+      if (stage.isOpen()) {
+        open.labelValues(digits, build.notes().name(), stage.label()).set((double) build.entries());
       }
     }
     gauge("minority_seen_timestamp_seconds", "When an instance last named too few nodes, or 0.")

@@ -17,9 +17,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A build and cohort that gets seeders of its own, and what the store says of its seeding. */
 record Contest(BuildId build, String cohort) {
+  static final String TOPIC = "ROUND ";
+
   /** Of the {@link Stamps} that hold its {@link Round}. A cohort may fill a label by itself. */
   String topic() {
-    return "ROUND " + Hash.of(cohort.getBytes(UTF_8));
+    return TOPIC + Hash.of(cohort.getBytes(UTF_8));
   }
 
   Round stamped(Shelf shelf) {

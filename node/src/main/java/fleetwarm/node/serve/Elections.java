@@ -28,7 +28,7 @@ final class Elections {
   private final ServingContext context;
   private final Revocations revocations;
   private final Readings readings;
-  private final NoteReader notes;
+  private final BuildRecords records;
   private final Repairs repairs;
 
   /** The one that was used last comes last. */
@@ -42,10 +42,10 @@ final class Elections {
       ServingContext context,
       Revocations revocations,
       Readings readings,
-      NoteReader notes,
+      BuildRecords records,
       Repairs repairs) {
     this.repairs = repairs;
-    this.notes = notes;
+    this.records = records;
     this.readings = readings;
     this.context = context;
     this.revocations = revocations;
@@ -118,7 +118,7 @@ final class Elections {
     }
     Holding build = context.shelf().build(bid.fingerprint());
     Contest contest = new Contest(build.id(), bid.cohort());
-    BuildNotes told = notes.status(build, 0, 0).notes();
+    BuildNotes told = records.of(build).notes();
     Round stamped = contest.stamped(context.shelf());
     Round noted = contest.noted(told);
     Election election = electionOf(contest);

@@ -1,7 +1,6 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.View;
-import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Answer;
@@ -28,11 +27,11 @@ final class Forebears {
   private static final long MOST_AHEAD_MS = 600_000;
 
   private final Shelf shelf;
-  private final NoteReader reader;
+  private final BuildRecords records;
 
-  Forebears(Shelf shelf, NoteReader reader) {
+  Forebears(Shelf shelf, BuildRecords records) {
     this.shelf = shelf;
-    this.reader = reader;
+    this.records = records;
   }
 
   /** A node that is behind may have missed that a build is revoked. */
@@ -48,7 +47,7 @@ final class Forebears {
 
   Found find(Inherit heir) {
     long nowMs = System.currentTimeMillis();
-    return reader.kinOf(heir.fingerprint()).stream()
+    return records.kinOf(heir.fingerprint()).stream()
         .filter(build -> isOfItsService(build, heir))
         .flatMap(this::candidatesIn)
         .max(
@@ -61,10 +60,9 @@ final class Forebears {
   }
 
   /** Its key says which service a build is of. With the fleet key, only its name can. */
-  private boolean isOfItsService(Holding build, Inherit heir) {
+  private boolean isOfItsService(BuildRecord build, Inherit heir) {
     String owner = Scope.ownerOf(heir.fingerprint());
-
-    BuildNotes notes = reader.status(build, 0, 0).notes();
+    BuildNotes notes = build.notes();
     List<String> names = notes.names().isEmpty() ? List.of("") : notes.names();
     return !notes.revoked()
         && notes.programs().contains(heir.program())
@@ -74,8 +72,8 @@ final class Forebears {
                 .anyMatch(BuildName.stemOf(heir.name())::equals));
   }
 
-  private Stream<Candidate> candidatesIn(Holding build) {
-    return shelf.listings(build.id(), Note.Kind.PROFILES.routine()).stream()
-        .map(listing -> new Candidate(build.id().fingerprint(), listing));
+  private Stream<Candidate> candidatesIn(BuildRecord build) {
+    return shelf.listings(build.held().id(), Note.Kind.PROFILES.routine()).stream()
+        .map(listing -> new Candidate(build.fingerprint(), listing));
   }
 }

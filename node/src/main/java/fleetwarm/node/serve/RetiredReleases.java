@@ -1,11 +1,9 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
 import java.util.Objects;
@@ -17,11 +15,11 @@ import java.util.Objects;
 final class RetiredReleases {
   private RetiredReleases() {}
 
-  static void add(Store store, Holding build, NodeStatus.Build status) {
-    Hash fingerprint = build.id().fingerprint();
+  static void add(Store store, BuildRecord build) {
+    Hash fingerprint = build.fingerprint();
     // Notes alone do not tell which code an earlier epoch had.
-    if (status.entries() > 0 || (build.entries() > 0 && status.epoch() == 0)) {
-      store.writeNote(nameOf(fingerprint, status.notes().code()), new byte[] {1});
+    if (build.codeEntries() > 0 || (build.held().entries() > 0 && build.held().id().epoch() == 0)) {
+      store.writeNote(nameOf(fingerprint, build.notes().code()), new byte[] {1});
       store.writeNote(nameOf(fingerprint, fingerprint.toString()), new byte[] {1});
     }
   }

@@ -59,7 +59,7 @@ public final class Service {
   private final PublishPacer pacer;
   private final WarmUp warmUp;
   private final PackStocker stocker;
-  private final NoteReader notes;
+  private final BuildRecords records;
   private final Revocations revocations;
   private final Elections elections;
   private final Forebears forebears;
@@ -85,21 +85,18 @@ public final class Service {
     pacer = new PublishPacer(channels.lag, context::nowMs);
     usage = new Usage(context, wallClock);
     stamps = new Stamps(wallClock);
-    notes = new NoteReader(context.shelf());
+    records = new BuildRecords(context.shelf());
     context
         .replica()
-        .withStore(
-            store ->
-                store.onDrop(
-                    build -> RetiredReleases.add(store, build, notes.status(build, 0, 0))));
+        .withStore(store -> store.onDrop(build -> RetiredReleases.add(store, records.of(build))));
     revocations = new Revocations(context.shelf());
     readings = new Readings(context.workers(), MAX_READINGS, context.log());
     hints = new Readings(context.bulk(), MAX_FETCHES, context.log());
     scrapes = new Readings(context.workers(), MAX_SCRAPES, context.log());
     relayed = new Readings(context.workers(), MAX_FETCHES, context.log());
     repairs = new Repairs(context, measurements, wallClock);
-    elections = new Elections(context, revocations, readings, notes, repairs);
-    forebears = new Forebears(context.shelf(), notes);
+    elections = new Elections(context, revocations, readings, records, repairs);
+    forebears = new Forebears(context.shelf(), records);
     stocker = new PackStocker(context, usage, revocations, channels.tallies);
     warmUp = new WarmUp(context, usage, channels);
     context.replica().withReplica(replica -> replica.share(usage, channels.lag, wallClock));
@@ -155,13 +152,16 @@ public final class Service {
   public void handle(Request request, Reply reply) {
     Standing now = standing.get();
     try {
-      if (request instanceof Request.Status) {
+      if (request instanceof Request.Status asked) {
         noteFollowers();
-        tellStatus(reply);
+        withStatus(
+            reply.scope(),
+            held -> records.selectBeforePages(asked, usage.lastUsedFirst(held), context::nowMs),
+            status -> readings.answer(reply, status));
       } else if (request instanceof Request.StatusPage page) {
         withStatus(
             reply.scope(),
-            held -> notes.pageAfter(page.after(), held, context::nowMs),
+            held -> records.pageAfter(page.after(), held, context::nowMs),
             status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups =
@@ -224,7 +224,7 @@ public final class Service {
               Reason.INVALID,
               "a retire would end this revocation of an earlier release; run the nodes' 'retire'"));
     } else {
-      replica.retire(retire, this::status, reply::answer);
+      replica.retire(retire, held -> status(records.of(held)), reply::answer);
     }
   }
 
@@ -307,7 +307,7 @@ public final class Service {
     } else if (request instanceof Request.Report report) {
       report(report, reply);
     } else if (request instanceof Request.Nearest nearest) {
-      findNearest(nearest, reply);
+      hints.answer(reply, () -> records.nearest(nearest)); // A hint waits for no peer.
     } else if (request instanceof Request.Inherit heir) {
       context
           .replica()
@@ -447,15 +447,6 @@ public final class Service {
         .withReplica(replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch)));
   }
 
-  /** It is a hint, so it waits for no peer. */
-  private void findNearest(Request.Nearest request, Reply reply) {
-    hints.answer(
-        reply,
-        () ->
-            SeededBuild.nearest(
-                request, notes.kinOf(request.fingerprint()).stream().map(notes::seeded)));
-  }
-
   /** Gives nothing if no pack or feed has a segment under that nonce. */
   public void findSegment(
       byte[] nonce,
@@ -493,25 +484,14 @@ public final class Service {
       Consumer<Refused> onRefusal) {
     withStatus(
         Scope.ALL,
-        this::mostUsed,
+        held -> records.select(usage.lastUsedFirst(held)),
         status -> scrapes.run(isAbandoned, () -> words.apply(status.get()), then, onRefusal));
-  }
-
-  private void tellStatus(Reply reply) {
-    withStatus(
-        reply.scope(),
-        held -> notes.selectBeforePages(usage.lastUsedFirst(held), context::nowMs),
-        status -> readings.answer(reply, status));
-  }
-
-  private NoteReader.Selection mostUsed(List<Holding> held) {
-    return notes.select(usage.lastUsedFirst(held));
   }
 
   /** Get the status on another thread than the replica's: it may read every build's notes. */
   private void withStatus(
       Scope scope,
-      Function<List<Holding>, NoteReader.Selection> choice,
+      Function<List<Holding>, BuildRecords.Selection> choice,
       Consumer<Supplier<NodeStatus>> then) {
     context
         .replica()
@@ -531,13 +511,13 @@ public final class Service {
       List<NodeStatus.Peer> peers,
       long lastGapEpochMs,
       Scope scope,
-      Function<List<Holding>, NoteReader.Selection> choice) {
+      Function<List<Holding>, BuildRecords.Selection> choice) {
     List<Holding> held =
         context.shelf().builds().stream()
             .filter(build -> scope.admits(build.id().fingerprint()))
             .filter(build -> !build.id().fingerprint().equals(BallotBox.BUILD))
             .toList();
-    NoteReader.Selection shown = choice.apply(held);
+    BuildRecords.Selection shown = choice.apply(held);
     List<NodeStatus.Build> builds = shown.builds().stream().map(this::status).toList();
     String full = fullness(scope).words();
     if (!shown.crowdedOwners().isEmpty()) {
@@ -559,10 +539,11 @@ public final class Service {
         lastGapEpochMs);
   }
 
-  private NodeStatus.Build status(Holding build) {
+  private NodeStatus.Build status(BuildRecord record) {
+    Holding build = record.held();
     return build.bytes() == 0
-        ? notes.status(build, 0, 0)
-        : notes.status(build, usage.lastUsedAnywhereMs(build), usage.lastSeenInUseMs(build));
+        ? record.status(0, 0)
+        : record.status(usage.lastUsedAnywhereMs(build), usage.lastSeenInUseMs(build));
   }
 
   public Gauges gauges() {
@@ -581,6 +562,6 @@ public final class Service {
   }
 
   private Gauges.Size sizeOf(Holding build) {
-    return new Gauges.Size(build.id().fingerprint(), notes.codeEntries(build), build.bytes());
+    return new Gauges.Size(build.id().fingerprint(), records.codeEntries(build), build.bytes());
   }
 }

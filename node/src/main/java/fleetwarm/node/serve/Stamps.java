@@ -41,11 +41,17 @@ final class Stamps {
   }
 
   /** What a status tells of a build's stamps. */
-  static List<Note> orderOf(List<Listing> stamps) {
-    return stamps.stream()
-        .filter(Stamps::isOfAMilestone)
-        .map(stamp -> new Note(Note.Kind.ORDER, stamp.cohort(), stamp.hotness()))
-        .toList();
+  static List<Note> notesOf(List<Listing> stamps) {
+    List<Note> notes = new ArrayList<>();
+    for (Listing stamp : stamps) {
+      if (isOfAMilestone(stamp)) {
+        notes.add(new Note(Note.Kind.ORDER, stamp.cohort(), stamp.hotness()));
+      } else if (stamp.cohort().startsWith(Contest.TOPIC)) {
+        notes.add(
+            new Note(Note.Kind.ROUND, "%x".formatted(stamp.cohort().hashCode()), stamp.hotness()));
+      }
+    }
+    return notes;
   }
 
   private static boolean isOfAMilestone(Listing stamp) {

@@ -58,7 +58,9 @@ public final class RevokedReleases {
     if (text == null) {
       return false;
     }
-    Hash standIn = standIn(publish.fingerprint(), Traits.parse(new String(text, UTF_8)).release());
-    return LastingRevocations.isIn(store.build(standIn).id(), store);
+    Traits traits = Traits.parse(new String(text, UTF_8));
+    return Stream.of(traits.release(), traits.anyRelease())
+        .map(release -> store.build(standIn(publish.fingerprint(), release)).id())
+        .anyMatch(standIn -> LastingRevocations.isIn(standIn, store));
   }
 }

@@ -4,10 +4,13 @@ import static fleetwarm.node.TestInstance.BUILD;
 import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.Approach;
 import fleetwarm.client.CacheClient;
+import fleetwarm.client.Candidacy;
+import fleetwarm.client.Publication;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.LocalCluster;
 import fleetwarm.node.TestInstance;
@@ -21,6 +24,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Run.State;
+import fleetwarm.protocol.Stance;
 import fleetwarm.protocol.Traits;
 import java.io.InputStream;
 import java.net.URI;
@@ -407,6 +411,114 @@ class PipelineTest {
     assertThat(isRevokedOnceSaved(3, "mended", "main")).isFalse();
     assertThat(isRevokedOnceSaved(4, "bad", "next")).isFalse();
     assertThat(builds()).noneMatch(build -> RevokedReleases.isStandIn(build.fingerprint()));
+  }
+
+  @Test
+  void revoke_releaseWithNoCodeYet_coversItsLaterBuilds() throws Exception {
+    cluster.startAll();
+    ran(BUILD, BEGUN);
+    assertThat(run("revoke", "--expect=0", "main").out()).contains("every later build named");
+
+    assertThat(isRevokedOnceSaved(2, "bad", "main")).isTrue();
+    assertThat(isRevokedOnceSaved(3, "bad", "next")).isFalse();
+  }
+
+  @Test
+  void revoke_byName_coversALaterBuildFromItsFirstEntryOn() throws Exception {
+    cluster.startAll();
+    assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
+    assertThat(run("revoke", "--expect=0", "main").status()).isZero();
+
+    try (CacheClient later = startOfRelease(2, "bad");
+        CacheAdmin admin = cluster.admin()) {
+      assertThat(later.publish("r", 1, new byte[1], List.of()).await(PATIENCE_MS))
+          .isEqualTo(Publication.State.SAVED);
+      assertThatThrownBy(() -> admin.fetch(kind(2), "r", "")).hasMessageContaining("revoked");
+    }
+  }
+
+  @Test
+  void pin_byName_holdsLaterBuildsOfThatReleaseAlone() throws Exception {
+    cluster.startAll();
+    saveRelease(1, "good");
+    assertThat(run("pin", "main").status()).isZero();
+    saveRelease(2, "good");
+    saveRelease(3, "other");
+
+    assertThat(run("retire", kind(2).toString()).err()).contains("is pinned");
+    assertThat(run("retire", "--unused-for=0s").out())
+        .containsOnlyOnce("retired")
+        .contains("retired " + kind(3));
+    assertThat(run("unpin", kind(2).toString()).status()).isZero();
+    assertThat(builds()).noneMatch(build -> build.notes().pinned());
+  }
+
+  @Test
+  void status_ofAName_showsItsBuildsAsOneRelease() throws Exception {
+    cluster.startAll();
+    seed(kind(9), "shop");
+    saveRelease(1, "good");
+    saveRelease(2, "good");
+    try (CacheClient small = startOfRelease(1, "good");
+        CacheClient large = startOfRelease(2, "good")) {
+      small.reportWarm();
+      large.reportCold("a test");
+      LocalCluster.await(
+          "both", () -> run("status", "main").out().contains("main, in all its 2 builds: 1 of 2"));
+    }
+    assertThat(run("status", "main").out())
+        .contains(kind(1) + " ", kind(2) + " ")
+        .doesNotContain("shop");
+    assertThat(run("status", "nobody").err()).contains("no build is named");
+  }
+
+  @Test
+  void await_autoSeed_followsTheChosenSeederAndAReseed() throws Exception {
+    cluster.startAll();
+    assertThat(awaitAutomatic().err()).contains("no build named 'main' has code");
+    var config = new CacheClient.Config(cluster.addresses(), cluster.key, kind(1), "");
+    Candidacy.Listener deaf =
+        new Candidacy.Listener() {
+          @Override
+          public void heard(Stance stance) {}
+
+          @Override
+          public void warn(String message) {}
+        };
+    try (Candidacy seeder = Candidacy.start(() -> config, 0, deaf)) {
+      LocalCluster.await("a place", () -> seeder.stance() == Stance.SEEDING);
+      saveRelease(1, "good");
+      LocalCluster.await("the round", () -> awaitAutomatic().err().contains("is being seeded"));
+      assertThat(run("status").out()).containsPattern(kind(1) + " .* partly ");
+      LocalCluster.await(
+          "a gauge", () -> metrics(0).contains("name=\"main\",stage=\"seeding\"} 1.0"));
+
+      seeder.report(Stance.DONE, 0);
+      LocalCluster.await("its end", () -> awaitAutomatic().status() == 0);
+    }
+    assertThat(run("status").out()).containsPattern(kind(1) + " .* 100% ");
+    LocalCluster.await("the gauges", () -> !metrics(0).contains("stage=\"seeding"));
+    assertThat(metrics(0)).contains("name=\"main\"} 1.0");
+    assertThat(run("reseed", "main").status()).isZero();
+    assertThat(awaitAutomatic().err()).contains("is being seeded again");
+  }
+
+  private Result awaitAutomatic() {
+    return run("await", "--auto-seed", "--name=main", "--timeout=0s");
+  }
+
+  private CacheClient startOfRelease(int kind, String code) {
+    Traits traits = Traits.of(Map.of(Traits.CODE, code, Traits.NAME, "main"));
+    var config =
+        new CacheClient.Config(cluster.addresses(), cluster.key, kind(kind), "", "main", traits);
+    return CacheClient.start(config, entries -> {});
+  }
+
+  private void saveRelease(int kind, String code) throws Exception {
+    try (CacheClient client = startOfRelease(kind, code)) {
+      client.publish("r", 1, new byte[1], List.of());
+      assertThat(client.save(PATIENCE_MS)).isEmpty();
+    }
   }
 
   @Test

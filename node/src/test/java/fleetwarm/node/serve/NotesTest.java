@@ -93,15 +93,18 @@ class NotesTest {
     }
     save(BUILD, runs);
 
-    NoteReader.Selection shown =
-        new NoteReader(store.shelf()).select(List.copyOf(store.shelf().builds()));
+    BuildRecords.Selection shown =
+        new BuildRecords(store.shelf()).select(List.copyOf(store.shelf().builds()));
 
-    assertThat(shown.builds()).hasSizeBetween(2, 99).contains(store.shelf().build(BUILD));
+    assertThat(shown.builds())
+        .extracting(BuildRecord::held)
+        .hasSizeBetween(2, 99)
+        .contains(store.shelf().build(BUILD));
     assertThat(shown.crowdedOwners()).containsExactly(Scope.ownerOf(shop.place(BUILD)));
   }
 
   private BuildNotes notes() {
-    return new NoteReader(store.shelf()).status(store.shelf().build(BUILD), 0, 0).notes();
+    return new BuildRecords(store.shelf()).of(store.shelf().build(BUILD)).notes();
   }
 
   private void check(Note note) {

@@ -50,7 +50,7 @@ public final class CannotSeed {
     Hash nowhere = Hash.of("cannot seed".getBytes(UTF_8));
     try (CacheAdmin admin = cache.admin()) {
       List<NodeStatus> statuses =
-          admin.status().stream()
+          admin.status(cache.name(), /* hurries= */ false).stream()
               .map(CacheAdmin.NodeAnswer::status)
               .filter(Objects::nonNull)
               .toList();

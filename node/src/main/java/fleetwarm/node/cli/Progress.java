@@ -1,0 +1,74 @@
+package fleetwarm.node.cli;
+
+import fleetwarm.node.cli.Seeding.Outcome;
+import fleetwarm.node.cli.Seeding.Verdict;
+import fleetwarm.node.serve.AutoSeeding;
+import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.NodeStatus.Build;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Tells how far an automatic seeding is. */
+final class Progress {
+  private Progress() {}
+
+  /** Judges the builds of that name that instances run, or all of them if none runs. */
+  static Verdict verdict(Survey survey, List<Fleet> fleets, String name) throws IOException {
+    List<Build> named = survey.named(name);
+    NodeStatus.checkOneService(named, name);
+    Map<Hash, Long> seeders = seedersOf(fleets);
+    List<Build> running =
+        named.stream().filter(build -> seeders.containsKey(build.fingerprint())).toList();
+    List<Build> judged = running.isEmpty() ? named : running;
+    if (judged.isEmpty()) {
+      return new Verdict(
+          Outcome.OPEN,
+          "no build named '"
+              + name
+              + "' has code; start instances with --auto-seed and that --name");
+    }
+    return new Verdict(
+        judged.stream().map(Progress::outcomeOf).min(Comparator.naturalOrder()).orElseThrow(),
+        judged.stream().map(build -> describe(build, seeders)).collect(Collectors.joining("; ")));
+  }
+
+  /** How many seeders each running build has. */
+  static Map<Hash, Long> seedersOf(List<Fleet> fleets) {
+    return fleets.stream()
+        .collect(
+            Collectors.toMap(
+                Fleet::fingerprint, fleet -> fleet.byState().getOrDefault(Census.SEEDING, 0L)));
+  }
+
+  static long percentOf(Build build) {
+    return AutoSeeding.of(build.notes()).hasFinished() ? 100 : build.notes().seededPercent();
+  }
+
+  private static Outcome outcomeOf(Build build) {
+    AutoSeeding stage = AutoSeeding.of(build.notes());
+    if (build.notes().revoked() || stage == AutoSeeding.GIVEN_UP) {
+      return Outcome.FAILED;
+    }
+    return stage == AutoSeeding.DONE && build.entries() > 0 ? Outcome.SEEDED : Outcome.OPEN;
+  }
+
+  static String describe(Build build, Map<Hash, Long> seeders) {
+    String atWork = " (seeders: " + seeders.getOrDefault(build.fingerprint(), 0L) + ")";
+    String stage =
+        switch (AutoSeeding.of(build.notes())) {
+          case GIVEN_UP -> "has lost too many seeders, so retire it to try again";
+          case SEEDING -> "is being seeded" + atWork;
+          case RESEEDING -> "is being seeded again" + atWork;
+          case DONE -> "is seeded";
+          case NONE -> "has had no seeder that the nodes chose";
+        };
+    return "%s %s: %d entries are saved"
+        .formatted(
+            Survey.title(build), build.notes().revoked() ? "is revoked" : stage, build.entries());
+  }
+}

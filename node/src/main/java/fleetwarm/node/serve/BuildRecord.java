@@ -1,0 +1,156 @@
+package fleetwarm.node.serve;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Latches;
+import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Shelf;
+import fleetwarm.protocol.BuildNotes;
+import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Milestone;
+import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Traits;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What one build's stored notes come to on this node.
+ *
+ * @param codeEntries the entries that are no notes
+ * @param statusBytes about what it takes in a status
+ */
+record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long statusBytes) {
+  private static final List<String> ROUTINES =
+      Stream.of(Note.Kind.values()).map(Note.Kind::routine).toList();
+
+  /** Earlier releases stored texts of any size. It reads no further in a kind that has so much. */
+  private static final long KIND_BYTES = 16 << 20;
+
+  /** About what a build and a note take in a status, beside the texts. */
+  private static final int BUILD_BYTES = 64;
+
+  private static final int NOTE_BYTES = 12;
+
+  private static final Note WAS_RETIRED = new Note(Note.Kind.ORDER, Milestone.RETURNED.name(), 1);
+
+  Hash fingerprint() {
+    return held.id().fingerprint();
+  }
+
+  NodeStatus.Build status(long lastUsedMs, long lastSeenInUseMs) {
+    return new NodeStatus.Build(
+        fingerprint(),
+        held.id().epoch(),
+        codeEntries,
+        held.bytes(),
+        lastUsedMs,
+        lastSeenInUseMs,
+        notes);
+  }
+
+  static BuildRecord read(Shelf shelf, Holding build) {
+    BuildId id = build.id();
+    List<Note> notes = new ArrayList<>();
+    long code = build.entries();
+    for (String routine : shelf.listed(id, ROUTINES)) {
+      List<Listing> listings = shelf.listings(id, routine);
+      code -= listings.size();
+      notes.addAll(decode(shelf, id, Objects.requireNonNull(Note.Kind.of(routine)), listings));
+    }
+    if (code <= 0 && RetiredReleases.sawTheEndOf(shelf, id.fingerprint())) {
+      notes.add(WAS_RETIRED);
+    }
+    BuildNotes kept = new BuildNotes(notes);
+    long bytes =
+        kept.notes().stream()
+            .mapToLong(note -> NOTE_BYTES + (long) note.text().getBytes(UTF_8).length)
+            .sum();
+    return new BuildRecord(build, Math.max(0, code), kept, BUILD_BYTES + bytes);
+  }
+
+  /** It reads no text, and so takes little memory. */
+  static long countCode(Shelf shelf, Holding build) {
+    long notes =
+        shelf.listed(build.id(), ROUTINES).stream()
+            .mapToLong(routine -> shelf.listings(build.id(), routine).size())
+            .sum();
+    return Math.max(0, build.entries() - notes);
+  }
+
+  /** The latest, which are too large to keep with each record. */
+  static Traits readTraits(Shelf shelf, Holding build) {
+    List<Listing> listings = shelf.listings(build.id(), Note.Kind.TRAITS.routine());
+    return traitsIn(shelf, build.id(), listings).stream().findFirst().orElse(Traits.NONE);
+  }
+
+  private static List<Note> decode(
+      Shelf shelf, BuildId id, Note.Kind kind, List<Listing> listings) {
+    if (Latches.isNumbered(kind)) {
+      return List.of(new Note(kind, "", Latches.highest(kind, listings)));
+    }
+    List<Note> notes = highest(shelf, id, kind, listings, BuildNotes.mostOf(kind));
+    if (kind == Note.Kind.SERVICE) {
+      notes.addAll(Stamps.notesOf(listings));
+    } else if (kind == Note.Kind.TRAITS) {
+      long firstAtS = listings.stream().mapToLong(Listing::hotness).min().orElse(0);
+      for (Traits traits : traitsIn(shelf, id, listings)) {
+        notes.addAll(derivedFrom(traits, firstAtS));
+        if (RetiredReleases.have(shelf, id.fingerprint(), traits)) {
+          notes.add(WAS_RETIRED);
+        }
+      }
+    }
+    return notes;
+  }
+
+  private static List<Traits> traitsIn(Shelf shelf, BuildId id, List<Listing> listings) {
+    return highest(shelf, id, Note.Kind.TRAITS, listings, BuildNotes.mostOf(Note.Kind.PROGRAM))
+        .stream()
+        .map(note -> Traits.parse(note.text()))
+        .filter(each -> !each.isEmpty())
+        .toList();
+  }
+
+  private static List<Note> derivedFrom(Traits traits, long firstAtS) {
+    List<Note> notes = new ArrayList<>();
+    notes.add(
+        new Note(Note.Kind.PROGRAM, Objects.toString(traits.get(Traits.MAIN_CLASS), ""), firstAtS));
+    // It outranks that of a node of cd585b2e, which leaves the name out.
+    notes.add(new Note(Note.Kind.CODE, traits.release(), 1));
+    String processor = traits.get(Traits.PROCESSOR);
+    if (processor != null) {
+      notes.add(new Note(Note.Kind.PROCESSOR, processor, 0));
+    }
+    return notes;
+  }
+
+  /** Each text once. A note is left out if it is too large, or its build is being retired. */
+  private static List<Note> highest(
+      Shelf shelf, BuildId build, Note.Kind kind, List<Listing> listings, int most) {
+    listings.sort(Comparator.comparingLong(Listing::hotness).reversed());
+    List<Note> notes = new ArrayList<>();
+    Set<Long> variants = new HashSet<>();
+    Set<Hash> texts = new HashSet<>();
+    long bytes = 0;
+    for (int i = 0; i < listings.size() && notes.size() < most && bytes < KIND_BYTES; i++) {
+      Listing listing = listings.get(i);
+      Entry entry = variants.add(listing.variant()) ? shelf.entry(build, listing.name()) : null;
+      byte[] text =
+          entry != null && texts.add(entry.code()) ? shelf.chunk(build, entry.code()) : null;
+      bytes += text == null ? 0 : text.length;
+      if (text != null && text.length <= kind.mostBytes()) {
+        notes.add(new Note(kind, new String(text, UTF_8), listing.hotness()));
+      }
+    }
+    return notes;
+  }
+}
