@@ -62,3 +62,7 @@ Lukewarm methods are compiled from younger profiles, as they always were beside 
 ## Not run
 
 The Spring Boot service of the report, quotes, and shop's sweep. Starts on other traffic than the seeder's kind. A fleet, whose early starts also meet the later entries.
+
+## Since then
+
+The seeder no longer puts callees off. [An instance profiles them first.](half-made-packs.md)

@@ -22,18 +22,20 @@ Going straight to C2 in the second pass is as good, but would be a second mechan
 
 The first pass goes in the order of the pack, which is the seeder's hottest first.
 
-### What must stay
+### Long cycles
 
-The runs above ignored cycles of calls, and relied on [the wait of a deep thread](handing-over.md#a-rare-descent). But that comes after 1,024 levels. A reviewing model's ring of 61 methods overflowed after the hand-over, at 3,000 levels that hot plain `java` serves
-(`faults/stack/full-hand-over-changes-answers`). Each pass now begins with a `CallGraph` of all methods in C2's code, and leaves those alone of which more than six reach each other.
+The runs above relied on [the wait of a deep thread](handing-over.md#a-rare-descent), which came after 1,024 levels. A reviewing model's ring of 61 methods overflowed after the hand-over, at 3,000 levels that hot plain `java` serves
+(`faults/stack/full-hand-over-changes-answers`).
 
 | Option | Payments' 6,400 pieces of code | Verdict |
 | --- | --- | --- |
-| Have C1's code report sooner | | Not built. C2 would then have no mature profile, and so not inline the cycle. |
-| Count a call with over four targets only where C2 has inlined it | At least 166 stay | Built, and dropped. It misses a cycle through such a call. |
-| **Count every target that the bytecode allows** | About 1,700 stay | Chosen, as a wrong answer is worse than slow code. |
+| Leave the methods of cycles shared, and count a call with over four targets only where C2 has inlined it | At least 166 stay | Built, and dropped. It misses a cycle through such a call. |
+| The same with every target that the bytecode allows | About 1,700 stay | Used for a while. A ring that a method handle closes overflowed at 2,000 levels. |
+| Let a handle or reflection reach any method | | Not built. Every caller of either would stay, and native code can close a cycle too. |
+| **C1's code reports each 32nd call** | None stays | Chosen. It needs no graph, as it looks at the stack itself. |
 
-**The table of speeds is from before this rule, and has not been measured again.** What stays includes hot methods such as `Objects.equals`, which then have no profile for their callers' sake. So a hand-over may now gain less, or nothing. A cycle through a method handle or reflection is not seen.
+We had first rejected the last, since C2 takes a profile of 32 calls for none and would not inline the cycle. But that limit is a flag, `ProfileMaturityPercentage`, which the first such wait sets to 0. It stays so, as several threads may wait at once.
+Methods that ran only inlined get C1's code at the hand-over too, so that they have a profile by then.
 
 The same case found that a hand-over gives C1's code to a method that has run 20 times, with `Unsafe` inlined. That went on after a fault in a mapped file, where plain `java` interprets it and throws at once. The first mapping now discards such code.
 

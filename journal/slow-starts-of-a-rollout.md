@@ -41,7 +41,7 @@ With that change, at 9f0f4f77, the starts from second 80 to 120 of a first relea
 ## What is left: the first 25 seconds
 
 In that run the 22 instances that started in the first 25 s without seeding ran at 81% of plain `java`, and 16 of them never held 90%. Each had left 1,872 methods to its own C2. At b667c736 that group had run at 89%.
-Seeders now [compile callees first](callees-first.md), which may leave more callers to be compiled without inlining. So the wrong guess may be right for this group. Time the patch in a first release next.
+We guessed at the bans again, but [most of it was the brake](half-made-packs.md).
 
 ## The rest is the machines
 

@@ -1,5 +1,8 @@
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.nio.Buffer;
@@ -12,7 +15,7 @@ import sun.misc.Unsafe;
 
 /**
  * Takes DESCENTS READS DEPTH [TEXT]. It works until a while after the JVM's log has the text. It
- * then goes deep once, and reads a mapped file that is cut short.
+ * then goes deep once in each ring, and reads a mapped file that is cut short.
  */
 public class Cycle {
   static Unsafe unsafe;
@@ -23,6 +26,10 @@ public class Cycle {
     return Ring.step0(left);
   }
 
+  static int enterByHandle(int left) {
+    return HandleRing.step0(left);
+  }
+
   /** It rests after the start, so only a hand-over of all code takes it. */
   static void read(long address) {
     total += unsafe.getInt(null, address);
@@ -30,10 +37,12 @@ public class Cycle {
   }
 
   public static void main(String[] args) throws Exception {
+    var type = MethodType.methodType(int.class, int.class);
+    Door.handle = MethodHandles.lookup().findStatic(Cycle.class, "enterByHandle", type);
     Field theUnsafe = Unsafe.class.getDeclaredField("theUnsafe");
     theUnsafe.setAccessible(true);
     unsafe = (Unsafe) theUnsafe.get(null);
-    for (int i = Integer.parseInt(args[0]); i > 0; i--) enter(3);
+    for (int i = Integer.parseInt(args[0]); i > 0; i--) total += enter(3) + enterByHandle(3);
     long memory = unsafe.allocateMemory(8);
     for (int i = Integer.parseInt(args[1]); i > 0; i--) read(memory);
     System.in.read();
@@ -41,6 +50,11 @@ public class Cycle {
     if (args.length > 3) workUntil(args[3]);
     try {
       System.out.println(enter(Integer.parseInt(args[2])) + " levels");
+    } catch (StackOverflowError e) {
+      System.out.println(e);
+    }
+    try {
+      System.out.println(enterByHandle(Integer.parseInt(args[2]) * 2 / 3) + " levels");
     } catch (StackOverflowError e) {
       System.out.println(e);
     }
@@ -78,6 +92,20 @@ public class Cycle {
     } catch (InternalError fileIsShorter) {
       System.out.println(
           "the read failed after " + steps + " steps of " + page.capacity() + " bytes");
+    }
+  }
+}
+
+class Door {
+  static MethodHandle handle;
+
+  static int reenter(int left) {
+    try {
+      return (int) handle.invokeExact(left);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new AssertionError(e);
     }
   }
 }

@@ -5,22 +5,16 @@ import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
-import fleetwarm.hotspot.vm.VmMethod;
-import java.util.List;
 
 /**
  * Has a {@link Transfer} move all code, for a build whose shared code is slow. The first pass moves
  * the shared code, the hottest first. The second moves all that C2 has made here until then, since
- * it could not inline a callee that had no profile yet. Each begins with a {@link CallGraph}, so as
- * to leave long recursions alone. See journal/repairing-a-slow-build.md.
+ * it could not inline a callee that had no profile yet. See journal/repairing-a-slow-build.md.
  */
 final class FullHandover {
   private final Transfer transfer;
   private final Allowance allowance = new Allowance(CpuTime.ofProcessNs(), VmCompilers.timeNs());
-  private CallGraph calls = new CallGraph();
-  private int[] toRead;
   private int[] toMove;
-  private int read;
   private int moved;
   private boolean isSecondPass;
 
@@ -28,7 +22,6 @@ final class FullHandover {
     this.transfer = transfer;
     shared.takeNoNewCode();
     transfer.survey();
-    toRead = transfer.allCode();
     toMove = shared.code();
   }
 
@@ -40,38 +33,19 @@ final class FullHandover {
     allowance.advance(CpuTime.ofProcessNs(), VmCompilers.timeNs());
     while (moved < toMove.length && allowance.isLeft() && Steering.backlog() == 0) {
       long startNs = CpuTime.ofThreadNs();
-      long estimateNs = 0;
-      if (read < toRead.length) {
-        readNext(vm);
-      } else {
-        estimateNs = transfer.moveAlone(toMove[moved], calls, vm);
-        moved++;
-      }
+      long estimateNs = transfer.moveAlone(toMove[moved], vm);
+      moved++;
       allowance.pay(CpuTime.ofThreadNs() - startNs, estimateNs);
     }
-    if (moved == toMove.length && (isSecondPass || transfer.isIdle())) {
-      calls = new CallGraph();
-      if (!isSecondPass) {
-        beginSecondPass();
-      }
-    }
-  }
-
-  private void readNext(Vm vm) {
-    for (VmMethod method : transfer.membersOf(List.of(toRead[read]), vm)) {
-      calls.add(method);
-    }
-    if (++read == toRead.length) {
-      calls.findCycles();
+    if (moved == toMove.length && !isSecondPass && transfer.isIdle()) {
+      beginSecondPass();
     }
   }
 
   private void beginSecondPass() {
     InliningBans.liftAll();
     transfer.survey();
-    toRead = transfer.allCode();
-    toMove = toRead;
-    read = 0;
+    toMove = transfer.allCode();
     moved = 0;
     isSecondPass = true;
   }

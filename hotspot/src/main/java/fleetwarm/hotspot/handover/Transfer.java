@@ -6,6 +6,7 @@ import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
@@ -139,17 +140,9 @@ final class Transfer {
     return move(group, membersOf(group, vm));
   }
 
-  /**
-   * Moves code if it is still in use, whether it is shared or not, but no method of a long cycle.
-   * Returns its estimated cost.
-   */
-  long moveAlone(int compileId, CallGraph calls, Vm vm) {
-    List<VmMethod> members = new ArrayList<>();
-    for (VmMethod method : membersOf(List.of(compileId), vm)) {
-      if (calls.cycleOf(method.id()) <= LONGEST_CYCLE) {
-        members.add(method);
-      }
-    }
+  /** Moves code if it is still in use, whether it is shared or not. Returns its estimated cost. */
+  long moveAlone(int compileId, Vm vm) {
+    List<VmMethod> members = membersOf(List.of(compileId), vm);
     if (members.isEmpty() || shared.optimizedCodeOf(members.getFirst().id()) != compileId) {
       return 0;
     }
@@ -179,11 +172,17 @@ final class Transfer {
       boolean isServed = shared.serves(method.id());
       first = code == group.getFirst() ? method.id() : first;
       methods += isServed ? 1 : 0;
+      // The interpreter would have no profile of it by the time that a deep thread needs C2's code.
+      boolean ranOnlyInlined =
+          Descents.wasShared(method)
+              && method.codeSize() > 0
+              && !method.hasCode()
+              && VmClass.isInitialized(method.holder.mirror());
       Descents.guardHandOver(method);
       shared.release(method);
       if (group.contains(code)) {
         heads.add(method.id());
-      } else if (isServed) {
+      } else if (isServed || ranOnlyInlined) {
         inlined.add(method.id());
         profile(method);
       }
@@ -225,7 +224,7 @@ final class Transfer {
     VmCompilers.compile(method, WITH_PROFILE);
   }
 
-  List<VmMethod> membersOf(List<Integer> group, Vm vm) {
+  private List<VmMethod> membersOf(List<Integer> group, Vm vm) {
     List<VmMethod> members = new ArrayList<>();
     LongMap<Boolean> known = new LongMap<>();
     for (int compileId : group) {

@@ -79,17 +79,13 @@ public final class ProfileWriter {
         codes.put(inlined[i], NO_CODE);
       }
     }
-    long name = entry.image().symbols()[0];
-    codes.put(
-        compilation.method().address, new Code(name, bytesOf(compilation), isLukewarm, inlined));
-  }
-
-  /** The size of its code, as C2 counts it when it decides whether to inline the method. */
-  public static int bytesOf(Compilation compilation) {
     byte[] header = compilation.parts()[Image.BLOB];
-    return Raw.UNSAFE.getInt(header, Raw.BYTES + STUBS)
-        - Raw.UNSAFE.getInt(header, Raw.BYTES + Header.CODE_OFFSET)
-        - Raw.UNSAFE.getInt(header, Raw.BYTES + Unpublished.CODE_SKIPPED_BYTES);
+    int bytes =
+        Raw.UNSAFE.getInt(header, Raw.BYTES + STUBS)
+            - Raw.UNSAFE.getInt(header, Raw.BYTES + Header.CODE_OFFSET)
+            - Raw.UNSAFE.getInt(header, Raw.BYTES + Unpublished.CODE_SKIPPED_BYTES);
+    long name = entry.image().symbols()[0];
+    codes.put(compilation.method().address, new Code(name, bytes, isLukewarm, inlined));
   }
 
   /** Returns how many methods that were. */

@@ -36,8 +36,11 @@ public final class Listing implements BiFunction<byte[], List<byte[]>, String> {
     ByteReader in = new ByteReader(payload);
     int grade = Grade.read(in);
     if (payload.length > 1 && HeatMap.startsWith(payload[1])) {
-      return "heat map, grade %d: its seeder was seen to run %d shared methods\n"
-          .formatted(grade, HeatMap.decode(in).size());
+      int methods = HeatMap.decode(in).size();
+      return methods == 0
+          ? "no code: it tells instances how far its seeder has got\n"
+          : "heat map, grade %d: its seeder was seen to run %d shared methods\n"
+              .formatted(grade, methods);
     }
     Image image = Image.decode(in);
     LongFunction<String> nameOf = id -> names.getOrDefault(id, "something that no claim names");

@@ -35,15 +35,19 @@ public final class Descents {
   /** A thread is deep in its stack if it uses more than one part in 2 to this power. */
   private static final int DEEP_SHIFT = 2;
 
-  /**
-   * The same after a hand-over. At most a thousand more levels then get C1's frames, and the second
-   * half of a doubled stack holds those.
-   */
+  /** The same after a hand-over. */
   private static final int DEEP_SHIFT_AFTER_HAND_OVER = 4;
 
   /**
+   * C1's code from a hand-over reports once in so many calls. No more levels of a deep recursion
+   * get its frames, so the second half of a doubled stack holds those of a cycle of hundreds of
+   * methods.
+   */
+  private static final int CALLS_PER_REPORT_AFTER_HAND_OVER = 32;
+
+  /**
    * A method recurs if it has so many frames among so many of the newest bytes. A recursion with
-   * larger levels fills a usual stack before it reports twice.
+   * larger levels fills a usual stack before it reports twice, unless it is handed over.
    */
   private static final int RECURRING_FRAMES = 8;
 
@@ -92,6 +96,11 @@ public final class Descents {
     return areWatched && Stacks.areDoubled();
   }
 
+  /** As a method with code of its own, or inlined in such. */
+  public static boolean wasShared(VmMethod method) {
+    return method.hasFlags(WAS_SHARED);
+  }
+
   /** Call it before the method gets C1's code. */
   public static void guardHandOver(VmMethod method) {
     method.addFlags(WAS_SHARED | HANDED_OVER);
@@ -129,7 +138,8 @@ public final class Descents {
 
   /**
    * C1's code reports each thousandth call, and a thousand large frames do not fit a stack. So this
-   * has a method with many values report sooner. The fifth argument is the mask for its counter.
+   * has a method report sooner if it has many values, or is handed over. The fifth argument is the
+   * mask for its counter.
    */
   private static long reportingInTime() {
     Procedure p = new Procedure();
@@ -137,6 +147,11 @@ public final class Descents {
     Label found = p.label();
     p.jumpUnlessZero(p.low(p.argument(6), 1), usual); // The counter of a loop.
     Word method = p.load(p.argument(2), Unpublished.CI_SUBJECT);
+    Label bySize = p.label();
+    Word sooner = Word.of(CALLS_PER_REPORT_AFTER_HAND_OVER - 1);
+    p.jumpIfZero(flagOf(p, method, HANDED_OVER), bySize);
+    p.set(p.argument(4), p.lesser(p.low(p.argument(4), 4), sooner));
+    p.mark(bySize);
     Word body = p.load(method, VmTables.offset("Method::_constMethod"));
     Word locals = p.load(body, VmTables.offset("ConstMethod::_max_locals"), 2);
     Word operands = p.load(body, VmTables.offset("ConstMethod::_max_stack"), 2);
@@ -168,6 +183,10 @@ public final class Descents {
 
     Word waits = p.variable(Word.of(MOST_WAITS));
     Label tooLong = p.label();
+    Label ask = p.label();
+    p.jumpIfZero(flagOf(p, method, HANDED_OVER), ask);
+    Maturity.waiveForGood(p); // Or C2 would not inline the cycle, after so few calls.
+    p.mark(ask);
     // The VM ignores the first request if the method is waiting for C1.
     await(p, handle, Header.TOP_LEVEL, thread, waits, tooLong);
     await(p, handle, Header.TOP_LEVEL, thread, waits, tooLong);
@@ -242,7 +261,11 @@ public final class Descents {
     long anchor = VmTables.offset("JavaThread::_anchor");
     Word at = p.load(thread, anchor + VmTables.offset("JavaFrameAnchor::_last_Java_sp"));
     Word base = p.load(thread, VmTables.offset("JavaThread::_stack_base"));
-    Word end = p.lesser(base, p.add(at, SEARCHED_BYTES));
+    Word end = p.variable(base);
+    Label bounded = p.label();
+    p.jumpUnlessZero(flagOf(p, method, HANDED_OVER), bounded);
+    p.set(end, p.lesser(base, p.add(at, SEARCHED_BYTES)));
+    p.mark(bounded);
     Word missing = p.variable(Word.of(RECURRING_FRAMES));
     Word codeBytes = p.variable(Word.ZERO);
     p.jumpIfZero(code, search);

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.receiver;
 
+import fleetwarm.hotspot.install.Maturity;
 import fleetwarm.hotspot.install.Training;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmFlags;
@@ -80,6 +81,8 @@ final class Brake {
       Raw.UNSAFE.putLongVolatile(
           null, addresses[i], Math.min(usual[i] * factor, Integer.MAX_VALUE));
     }
+    // It would rise with C2's thresholds, and spoil the compiles that are in the queue.
+    Maturity.waive(wanted);
     Training.hide(wanted);
     on = wanted;
   }

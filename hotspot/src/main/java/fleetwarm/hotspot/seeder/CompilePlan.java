@@ -106,8 +106,6 @@ final class CompilePlan {
   private final Pace pace;
   private final List<Replacement> replacements = new ArrayList<>();
 
-  private final List<Replacement> putOff = new ArrayList<>();
-
   /** The warmest comes last. */
   private final List<Long> lukewarm = new ArrayList<>();
 
@@ -124,6 +122,7 @@ final class CompilePlan {
   private boolean hasInheritedEnough;
   private boolean hasHeard;
   private boolean looksAgain;
+  private boolean lacksCallers;
   private int untraced;
   private int looksForUntraced;
   private long startNs;
@@ -159,6 +158,11 @@ final class CompilePlan {
   /** From the first of the hottest methods to the end of the sweep. */
   boolean hasMuchToCompile() {
     return stage == Stage.PROFILING ? hasInherited : stage != Stage.OPENING && stage != Stage.DONE;
+  }
+
+  /** Whether it is amid a list in which callees come first. */
+  boolean lacksCallers() {
+    return lacksCallers;
   }
 
   boolean hasHottest() {
@@ -220,20 +224,6 @@ final class CompilePlan {
     return true;
   }
 
-  /**
-   * Hears of code that is small enough to be inlined, and tells whether its entry must wait for its
-   * callers'. An instance inlines no method that has shared code, so callers that it compiled
-   * itself would stay slow. The code is made again later, as the heap has no room for such entries.
-   * See journal/a-stopped-seeder.md.
-   */
-  boolean putsOff(long id, int compileId) {
-    boolean mustWait = stage == Stage.CATCHING_UP && !hasInherited && !hottest.isEmpty();
-    if (mustWait) {
-      putOff.add(new Replacement(id, compileId, Jit.OPTIMIZED));
-    }
-    return mustWait;
-  }
-
   /** Has C2 replace that code, unless the method has had all its tries. Tells whether it will. */
   boolean tryAgain(long id, int compileId) {
     boolean mayTry = mayTry(id, MOST_TRIES);
@@ -289,10 +279,7 @@ final class CompilePlan {
     }
     askForReplacements(jit);
     hottest.feed(jit);
-    if (hottest.isEmpty()) {
-      replacements.addAll(putOff);
-      putOff.clear();
-    }
+    lacksCallers &= reservesC2();
     if (stage == Stage.DONE && nowNs - nextSweepNs >= 0) {
       stage = Stage.HOT;
     } else if (stage != Stage.OPENING
@@ -311,7 +298,6 @@ final class CompilePlan {
     }
     forgetRequests();
     hottest = new HottestFirst();
-    putOff.clear();
     hasInherited = false;
     hasInheritedEnough = false;
     stage = Stage.PROFILING;
@@ -322,6 +308,7 @@ final class CompilePlan {
     List<Method> methods = noteFirstCode(jit.methods(FullProfiles.ONCE_SETTLED));
     if (!hasInherited) {
       hottest.order(warmestFirst(methods, FullProfiles.ONCE_SETTLED), jit);
+      lacksCallers = true;
     }
     forgetRequests();
     hasHeard = true;

@@ -73,6 +73,9 @@ final class CompileReader implements Runnable {
   /** See {@link CompilePlan#hasSeenTraffic}. */
   volatile boolean hasSeenTraffic;
 
+  /** See {@link CompilePlan#lacksCallers}. It stays so if the thread ends. */
+  volatile boolean lacksCallers;
+
   /** Whether C2 has compiled a method that is not the JDK's. */
   volatile boolean sawServiceCode;
 
@@ -265,6 +268,7 @@ final class CompileReader implements Runnable {
           "fleetwarm: this seeder has compiled what is hot by its profiles, and goes on to the rest");
     }
     hasSeenTraffic = plan.hasSeenTraffic();
+    lacksCallers = plan.lacksCallers();
     stage = plan.stage();
   }
 
@@ -363,9 +367,6 @@ final class CompileReader implements Runnable {
     }
     try {
       Entry entry = session.capturer.capture(compilation);
-      if (barsInlining(compilation) && plan.putsOff(id, compilation.id())) {
-        return;
-      }
       boolean isLukewarm = plan.stage() == Stage.LUKEWARM;
       boolean anyCodeWillDo = isLukewarm && !heir.sparesNothingOn(method);
       int place = plan.placeOf(id, compilation.id());
@@ -393,15 +394,6 @@ final class CompileReader implements Runnable {
       }
     }
     session.cuts.endFor(id, session.vm);
-  }
-
-  /** Whether an entry would keep an instance's C2 from inlining the method. */
-  private static boolean barsInlining(Compilation compilation) {
-    VmMethod method = compilation.method();
-    return method.codeSize() > VmFlags.get("MaxInlineSize")
-        && !method.hasFlags(VmMethod.FORCE_INLINE)
-        && method.codeSize() <= VmFlags.get("FreqInlineSize")
-        && ProfileWriter.bytesOf(compilation) <= VmFlags.get("InlineSmallCode");
   }
 
   /** For good, as C2's frame is too large. The VM then takes the profiling out of C1's code. */

@@ -26,7 +26,6 @@ import java.io.PrintStream;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes what C2 compiles, and again when C2 replaces it. It takes no code from the cache: a
@@ -77,6 +76,10 @@ public final class Seeder implements Role, Observer<World> {
   private int leftToOthers;
   private boolean askedToDrain;
   private boolean hasLastMap;
+
+  /** Whether its {@link HeatMap#ANNOUNCEMENT} has had no map yet. */
+  private boolean owesMap;
+
   private long compiledAtNs = System.nanoTime();
   private long nextReportNs = System.nanoTime();
 
@@ -129,8 +132,21 @@ public final class Seeder implements Role, Observer<World> {
     }
     // Read first, so that the entries of that drain are published by the time it counts.
     boolean isDrained = askedToDrain && !reader.drains;
+    boolean lacksCallers = reader.lacksCallers;
+    if (lacksCallers
+        && !owesMap
+        && sharing.bestGrade(sharing.number(HeatMap.ROUTINE)) == Grade.NONE) {
+      owesMap = true;
+      publish(HeatMap.ANNOUNCEMENT, new HeatMap(), nowNs);
+    }
     for (CompileReader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
+    }
+    if (owesMap && !lacksCallers) {
+      owesMap = false;
+      if (!publishMap(/* isLast= */ true, nowNs)) {
+        publish(HeatMap.ROUTINE, new HeatMap(), nowNs);
+      }
     }
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
@@ -140,7 +156,7 @@ public final class Seeder implements Role, Observer<World> {
         children.watch(nowNs);
       }
       if (thread.isAlive() && !reader.isFinishing()) {
-        publish(survey.draw(/* isLast= */ isDrained && !hasLastMap), nowNs);
+        publishMap(/* isLast= */ isDrained && !hasLastMap, nowNs);
         hasLastMap |= isDrained;
         if (sharing.startOverIfRetired()) {
           startOver();
@@ -178,6 +194,7 @@ public final class Seeder implements Role, Observer<World> {
     survey.forgetMaps();
     askedToDrain = false;
     hasLastMap = false;
+    owesMap = false;
     standing.startOver();
   }
 
@@ -223,15 +240,22 @@ public final class Seeder implements Role, Observer<World> {
     survey.add(finished.compileId(), finished.entry().image().symbols()[0]);
   }
 
-  /** It comes first in a pack, as it says where the code is to go. */
-  private void publish(@Nullable HeatMap map, long nowNs) {
+  /** Tells whether one was due. */
+  private boolean publishMap(boolean isLast, long nowNs) {
+    HeatMap map = owesMap ? null : survey.draw(isLast);
     if (map != null) {
       reader.profileWriter.hear(map);
-      int number = sharing.number(HeatMap.ROUTINE);
-      int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
-      sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
-      unsaved.set(number);
+      publish(HeatMap.ROUTINE, map, nowNs);
     }
+    return map != null;
+  }
+
+  /** It comes first in a pack, as it says when and where the code is to go in. */
+  private void publish(String routine, HeatMap map, long nowNs) {
+    int number = sharing.number(routine);
+    int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+    sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
+    unsaved.set(number);
   }
 
   private boolean isAllSaved() {
@@ -257,7 +281,7 @@ public final class Seeder implements Role, Observer<World> {
     reader.isCutShort = evidence.isEmpty() && owesCode && (leaves || !succeeds);
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
-    publish(survey.draw(/* isLast= */ true), System.nanoTime());
+    publishMap(/* isLast= */ true, System.nanoTime());
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
     boolean hasFailed = !succeeds && !ending.isSignalled();

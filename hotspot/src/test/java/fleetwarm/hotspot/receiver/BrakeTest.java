@@ -30,6 +30,24 @@ final class BrakeTest {
     assertThat(VmFlags.get(C2_CALLS)).isEqualTo(usual);
   }
 
+  /**
+   * C2 goes on with its queue meanwhile, and would inline nothing by a profile with fewer calls.
+   */
+  @Test
+  void set_doesNotRaiseTheCallsThatAProfileNeeds() {
+    long needed = callsForAProfile();
+
+    brake.set(true);
+    assertThat(callsForAProfile()).isLessThanOrEqualTo(needed);
+
+    brake.set(false);
+    assertThat(callsForAProfile()).isEqualTo(needed);
+  }
+
+  private static long callsForAProfile() {
+    return VmFlags.get(C2_CALLS) * VmFlags.get("ProfileMaturityPercentage") / 100;
+  }
+
   @Test
   void progress_aTrickle_leavesC2Alone() {
     for (int i = 0; i < 20; i++) {

@@ -51,16 +51,6 @@ class CompilePlanTest {
   }
 
   @Test
-  void inlinableCallee_getsItsEntryOnlyAfterItsCallers() {
-    RecordedJit jit = afterAWait("9000 0 5\n8000 0 5 1\n7000 0 5 2");
-    jit.inlinable.add(1L);
-
-    finish(jit);
-
-    assertThat(jit.entries).containsExactlyInAnyOrder(1L, 2L, 3L).startsWith(2L);
-  }
-
-  @Test
   void hotMethods_thatCallEachOther_areAllCompiled() {
     RecordedJit jit = afterAWait("9000 0 5 1 2\n8000 0 5 3 1\n7000 0 5 1 2");
 
@@ -220,6 +210,17 @@ class CompilePlanTest {
     jit.runFor(5_000);
 
     assertThat(jit.entries).isEqualTo(List.of(1L, 1L));
+  }
+
+  @Test
+  void lacksCallers_fromTheEndOfTheWait_untilTheHottestAreThrough() {
+    RecordedJit jit = afterAWait("9000 0 5\n8000 0 5 1\n7000 0 5 2");
+    assertThat(jit.plan.lacksCallers()).isTrue();
+
+    jit.runUntil(() -> !jit.plan.lacksCallers());
+
+    assertThat(jit.entries).startsWith(1L, 2L);
+    assertThat(jit.plan.hasHottest()).isFalse();
   }
 
   @Test

@@ -49,7 +49,6 @@ final class RecordedJit implements Jit {
   /** The methods whose compiles the plan has taken for entries, in their order. */
   final List<Long> entries = new ArrayList<>();
 
-  final Set<Long> inlinable = new HashSet<>();
   final Set<Long> publishedByOthers = new HashSet<>();
   final Set<Long> tooEarly = new HashSet<>();
   Phase phase = Phase.OPENING;
@@ -117,8 +116,7 @@ final class RecordedJit implements Jit {
       compiling.isQueued = false;
       compiling.level = OPTIMIZED;
       compiling.compileId = ++lastCompileId;
-      if (plan.compiled(compiling.id, compiling.compileId, /* isForLoop= */ false)
-          && !(inlinable.contains(compiling.id) && plan.putsOff(compiling.id, lastCompileId))) {
+      if (plan.compiled(compiling.id, compiling.compileId, /* isForLoop= */ false)) {
         entries.add(compiling.id);
       }
       compiling = null;
