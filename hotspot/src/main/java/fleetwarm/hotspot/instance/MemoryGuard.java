@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.memory.HeapSizing;
+import fleetwarm.hotspot.memory.Leftovers;
 import fleetwarm.hotspot.memory.SeedingRoom;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.role.Standing;
@@ -11,17 +12,13 @@ import fleetwarm.hotspot.role.Standing;
  */
 final class MemoryGuard {
   private static final long LOOK_NS = 100_000_000;
-  private static final long TIDY_PAUSE_NS = 2_000_000_000L;
-
-  /** Compiles that were asked for go on for a while, and the JVM frees their memory after 5 s. */
-  private static final int TIDYINGS = 15;
 
   private final SeedingRoom room = new SeedingRoom();
+  private final Leftovers leftovers = new Leftovers();
   private final Role seeder;
   private final Standing standing;
   private long dueNs = System.nanoTime();
   private boolean hasStopped;
-  private int tidyings;
 
   MemoryGuard(Role seeder, Standing standing) {
     this.seeder = seeder;
@@ -30,23 +27,18 @@ final class MemoryGuard {
 
   /** Call it several times a second. */
   void work(long nowNs) {
-    if (nowNs - dueNs < 0 || tidyings == TIDYINGS) {
+    if (nowNs - dueNs < 0) {
       return;
     }
-    if (hasStopped) {
-      tidy();
-    } else if (room.isUsedUp(seeder.keepsC2Waiting(), nowNs)) {
+    dueNs = nowNs + LOOK_NS;
+    if (leftovers.havePiledUp(nowNs)) {
+      leftovers.giveBack();
+    }
+    if (!hasStopped && room.isUsedUp(leftovers, seeder.keepsC2Waiting(), nowNs)) {
       hasStopped = true;
       standing.runOutOfRoom();
       seeder.close();
-    }
-    dueNs = nowNs + (hasStopped ? TIDY_PAUSE_NS : LOOK_NS);
-  }
-
-  private void tidy() {
-    if (tidyings++ == 0) {
       HeapSizing.reconsider();
     }
-    SeedingRoom.giveBackFreed();
   }
 }

@@ -1,9 +1,5 @@
 package fleetwarm.hotspot.memory;
 
-import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
-import fleetwarm.hotspot.machine.Native;
-
 /**
  * Tells whether the container has the memory that seeding takes beyond the service's own: whole
  * profiles, their code, and the records of compiles. See journal/a-seeders-memory.md.
@@ -25,10 +21,10 @@ public final class SeedingRoom {
    * Call it several times a second. It first gives back what earlier compiles have freed, if that
    * could matter. While C2 works, one compile may use part of the reserve for a moment.
    */
-  public boolean isUsedUp(boolean isC2Waiting, long nowNs) {
+  public boolean isUsedUp(Leftovers leftovers, boolean isC2Waiting, long nowNs) {
     long room = limit.room();
     if (room < RESERVE_BYTES) {
-      giveBackFreed();
+      leftovers.giveBack();
       room = limit.room();
     }
     if (room >= RESERVE_BYTES) {
@@ -36,10 +32,5 @@ public final class SeedingRoom {
       return false;
     }
     return isC2Waiting || room < LEAST_BYTES || nowNs - hadReserveNs > LONGEST_COMPILE_NS;
-  }
-
-  /** Has the C library return its unused pages to the system. */
-  public static void giveBackFreed() {
-    Native.call(Libjvm.symbol(Unexported.OS_TRIM_NATIVE_HEAP), 0, 0, 0);
   }
 }

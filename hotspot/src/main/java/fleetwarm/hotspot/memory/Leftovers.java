@@ -1,0 +1,37 @@
+package fleetwarm.hotspot.memory;
+
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.vm.VmCompilers;
+
+/**
+ * The memory that compiles have freed. The JVM pools it for 5 s, and the C library then keeps it
+ * for good: about 50 MiB in a service of any size. See journal/a-seeders-memory.md.
+ */
+public final class Leftovers {
+  /** Compiles that took less in all have left little. */
+  private static final long COMPILING_NS = 100_000_000;
+
+  private static final long LEAST_PAUSE_NS = 500_000_000;
+
+  /** Other threads' calls of the C library may wait meanwhile, for one part in so many. */
+  private static final int SHARE = 100;
+
+  private long compiledNs;
+  private long dueNs = System.nanoTime();
+
+  /** Whether there may be enough of it again. */
+  public boolean havePiledUp(long nowNs) {
+    return nowNs - dueNs >= 0 && VmCompilers.timeNs() - compiledNs >= COMPILING_NS;
+  }
+
+  /** Returns it to the system. */
+  public void giveBack() {
+    long startNs = System.nanoTime();
+    compiledNs = VmCompilers.timeNs();
+    Native.call(Libjvm.symbol(Unexported.CHUNK_POOL_CLEANER_TASK), 0, 0, 0);
+    Native.call(Libjvm.symbol(Unexported.OS_TRIM_NATIVE_HEAP), 0, 0, 0);
+    dueNs = startNs + Math.max(LEAST_PAUSE_NS, SHARE * (System.nanoTime() - startNs));
+  }
+}
