@@ -148,6 +148,13 @@ public class CommonHooks {
   public static final String ENCODING_OF_TEXT =
       "_ZN14LibraryCallKit21inline_encodeISOArrayEb" + " _ZN14LibraryCallKit13try_to_inlineE";
 
+  // For the package seeder.
+  public static final String ROWS_OF_C1 =
+      "_ZN13LIR_Assembler19type_profile_helperE8RegisterP12ciMethodDataP11ProfileDataS0_P5Label"
+          + " _ZN13LIR_Assembler17emit_profile_callE"
+          + " _ZN13LIR_Assembler21emit_typecheck_helperE"
+          + " _ZN13LIR_Assembler16emit_opTypeCheckE";
+
   // For the package contexts.
   public static final String DEAD_LOADERS =
       "_ZN20ClassLoaderDataGraph12do_unloadingEv" + " _ZN16SystemDictionary12do_unloadingE";

@@ -13,6 +13,10 @@ public class CommonSymbols {
   public static final String ARRAY_EQUALS_C_NODE_VTABLE = "_ZTV17array_equalsCNode";
   public static final String ASSEMBLER_EMIT_DATA =
       "_ZN9Assembler9emit_dataEiN9relocInfo9relocTypeEi";
+  public static final String ASSEMBLER_JMP = "_ZN9Assembler3jmpER5Labelb";
+  public static final String CHUNK_POOL_CLEANER_TASK = "_ZN16ChunkPoolCleaner4taskEv";
+  public static final String CI_METHOD_DATA_OFFSET_OF_SLOT =
+      "_ZN12ciMethodData14offset_of_slotEP11ProfileData8ByteSize";
   public static final String ASSEMBLER_LOCATE_NEXT_INSTRUCTION =
       "_ZN9Assembler23locate_next_instructionEPh";
   public static final String ASSEMBLER_LOCATE_OPERAND =

@@ -43,6 +43,7 @@ final class Profiling implements AutoCloseable {
     metaspaceLimit = VmFlags.isGiven("MaxMetaspaceSize") ? VmFlags.get("MaxMetaspaceSize") : 0;
     Thresholds.profileFromTheFirstCall();
     Thresholds.trustReceivers();
+    RowLoops.install();
     Contexts.install();
     isOver = !thresholds.mayHold();
     phase = isOver ? Phase.SETTLED : Phase.OPENING;
