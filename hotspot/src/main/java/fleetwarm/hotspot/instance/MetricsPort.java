@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.util.concurrent.locks.LockSupport;
 
-/** The thread of {@code --metrics}. It answers {@code GET /metrics}, to one client at a time. */
+/**
+ * The thread of {@code --metrics}. It answers {@code GET /metrics}, and HAProxy's check of an agent,
+ * to one client at a time.
+ */
 final class MetricsPort implements Runnable {
   private static final int REQUEST_BYTES = 8192;
   private static final long REQUEST_NS = 1_000_000_000L;
@@ -53,6 +56,10 @@ final class MetricsPort implements Runnable {
   private void answer(Socket client) {
     try {
       String head = readHead(client);
+      if (head.startsWith("weight\r\n")) {
+        client.write((monitor.latest().get(Monitor.WEIGHT) + "%\n").getBytes(UTF_8));
+        return;
+      }
       boolean found = head.startsWith("GET /metrics ") || head.startsWith("GET /metrics?");
       String body =
           found ? MetricsText.of(monitor.latest(), buildName).toString() : "Try GET /metrics.\n";

@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * threads that report them, and tells the cache whether the instance is warm.
  */
 final class Monitor {
+  /** The share of its usual traffic that a load balancer should give this instance. */
+  static final String WEIGHT = "weight_percent";
+
+  static final int FULL_WEIGHT = 100;
+
+  /** See journal/a-seeder-under-traffic.md. */
+  static final int LOW_WEIGHT = 25;
+
   private static final String INSTALLS = "installed_from_cache";
   private static final long PERIOD_NS = 1_000_000_000L;
 
@@ -28,7 +36,7 @@ final class Monitor {
     String whyCold(Map<String, Number> statistics);
   }
 
-  private volatile Map<String, Number> latest = Map.of("cache_reachable", 0, "warm", 0);
+  private volatile Map<String, Number> latest = Map.of("cache_reachable", 0, "warm", 0, "seeder", 0, WEIGHT, FULL_WEIGHT);
   private long dueNs = System.nanoTime() + PERIOD_NS;
   private @Nullable ClientTransport transport;
   private boolean seeding;
@@ -119,6 +127,7 @@ final class Monitor {
     Map<String, Number> statistics = new LinkedHashMap<>(latest);
     if (stopped) {
       statistics.put("cache_reachable", 0);
+      statistics.put(WEIGHT, FULL_WEIGHT);
     }
     if (dropped) {
       statistics.put("warm", 0);

@@ -181,6 +181,8 @@ final class Work implements Monitor.Source {
   public void addStatistics(Map<String, Number> statistics) {
     role.sharing().addStatistics(statistics);
     role.addStatistics(statistics);
+    statistics.put("seeder", seeds ? 1 : 0);
+    statistics.put(Monitor.WEIGHT, role.lacksHotCode() ? Monitor.LOW_WEIGHT : Monitor.FULL_WEIGHT);
     statistics.put("control", isControl ? 1 : 0);
     statistics.put("hands_all_over", handsOver ? 1 : 0);
   }

@@ -38,6 +38,11 @@ public interface Role extends AutoCloseable {
     return false;
   }
 
+  /** Whether it is a seeder that serves slowly, as C2 has not yet compiled what is hot. */
+  default boolean lacksHotCode() {
+    return false;
+  }
+
   /** Tells a chosen seeder that it has had its traffic, and has saved the code for that. */
   default void hasHadTraffic() {}
 

@@ -121,6 +121,11 @@ public final class Seeder implements Role, Observer<World> {
   }
 
   @Override
+  public boolean lacksHotCode() {
+    return reader.stage.lacksHotCode();
+  }
+
+  @Override
   public void hasHadTraffic() {
     children.ignoreOtherGroups();
   }

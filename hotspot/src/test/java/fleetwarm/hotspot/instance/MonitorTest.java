@@ -39,6 +39,16 @@ class MonitorTest implements Monitor.Source {
   }
 
   @Test
+  void lowWeight_endsWithTheAgentsWork_withoutAnotherSample() {
+    monitor.sample(this);
+    assertThat(monitor.latest()).containsEntry(Monitor.WEIGHT, Monitor.LOW_WEIGHT);
+
+    monitor.stopped();
+
+    assertThat(monitor.latest()).containsEntry(Monitor.WEIGHT, 100);
+  }
+
+  @Test
   void lackOfRoomToSeed_isTheReasonOnlyWhileThereIsNoCode() {
     assertThat(Monitor.whyCold(Map.of(), true)).isEqualTo(Census.NO_ROOM_TO_SEED);
     assertThat(Monitor.whyCold(Map.of(CodeGauge.SHARED, 1), true)).isEmpty();
@@ -54,6 +64,7 @@ class MonitorTest implements Monitor.Source {
     statistics.put("installed_from_cache", 500);
     statistics.put(CodeGauge.SHARED, shared);
     statistics.put(CodeGauge.LOCAL, local);
+    statistics.put(Monitor.WEIGHT, Monitor.LOW_WEIGHT);
   }
 
   @Override

@@ -16,6 +16,8 @@ public final class MetricsText {
       Set.of(
           "waiting",
           "warm",
+          "seeder",
+          "weight_percent",
           "running_shared",
           "running_local",
           "control",
