@@ -2,22 +2,28 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.memory.HeapSizing;
 import fleetwarm.hotspot.memory.Leftovers;
+import fleetwarm.hotspot.memory.MemoryLimit;
 import fleetwarm.hotspot.memory.SeedingRoom;
+import fleetwarm.hotspot.record.CompileSize;
 import fleetwarm.hotspot.role.Role;
 import fleetwarm.hotspot.role.Standing;
 
 /**
- * Ends the seeding before the container's memory limit ends the service, and then gives back what
- * it can. What is published by then stays.
+ * Gives back what a seeder no longer needs. Before the container's memory limit ends the service,
+ * it ends the seeding, and then any compile that does not fit. What is published by then stays.
  */
 final class MemoryGuard {
   private static final long LOOK_NS = 100_000_000;
+  private static final long CLOSE_LOOK_NS = 20_000_000;
 
-  private final SeedingRoom room = new SeedingRoom();
+  private final MemoryLimit limit = new MemoryLimit();
+  private final SeedingRoom room = new SeedingRoom(System.nanoTime());
   private final Leftovers leftovers = new Leftovers();
+  private final HeapSizing heap = new HeapSizing();
   private final Role seeder;
   private final Standing standing;
   private long dueNs = System.nanoTime();
+  private long pauseNs = Long.MAX_VALUE;
   private boolean hasStopped;
 
   MemoryGuard(Role seeder, Standing standing) {
@@ -25,20 +31,40 @@ final class MemoryGuard {
     this.standing = standing;
   }
 
-  /** Call it several times a second. */
-  void work(long nowNs) {
+  /** Call it several times a second. Returns the longest pause that it can bear. */
+  long work(long nowNs) {
     if (nowNs - dueNs < 0) {
-      return;
+      return pauseNs;
     }
-    dueNs = nowNs + LOOK_NS;
-    if (leftovers.havePiledUp(nowNs)) {
+    if (heap.hasGrown(nowNs) && makesEntries()) {
+      heap.collect();
+    }
+    long left = limit.room();
+    boolean runsOut = room.isRunningOut(left);
+    if (left < SeedingRoom.RESERVE_BYTES && CompileSize.hasLongOne() && runsOut) {
+      CompileSize.giveUp();
+    }
+    if (runsOut
+        || leftovers.havePiledUp(nowNs)
+        || (left < SeedingRoom.RESERVE_BYTES && !hasStopped)) {
       leftovers.giveBack();
+      left = limit.room();
     }
-    if (!hasStopped && room.isUsedUp(leftovers, seeder.keepsC2Waiting(), nowNs)) {
+    if (!hasStopped && (runsOut || room.isUsedUp(left, seeder.keepsC2Waiting(), nowNs))) {
       hasStopped = true;
       standing.runOutOfRoom();
       seeder.close();
       HeapSizing.reconsider();
     }
+    if (hasStopped) {
+      CompileSize.inlineLittle(SeedingRoom.isTight(left));
+    }
+    dueNs = nowNs + (runsOut || SeedingRoom.isTight(left) ? CLOSE_LOOK_NS : LOOK_NS);
+    pauseNs = left < SeedingRoom.RESERVE_BYTES ? dueNs - nowNs : Long.MAX_VALUE;
+    return pauseNs;
+  }
+
+  private boolean makesEntries() {
+    return !hasStopped && !seeder.keepsC2Waiting() && seeder.output().hasMoreToCome();
   }
 }

@@ -87,7 +87,7 @@ final class Work implements Monitor.Source {
         long pauseNs = role.work(System.nanoTime());
         measure(measuring);
         if (guard != null) {
-          guard.work(System.nanoTime());
+          pauseNs = Math.min(pauseNs, guard.work(System.nanoTime()));
         }
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());

@@ -76,7 +76,7 @@ final class Hooks {
 
     requireUse(Symbols.find(Unexported.CI_ENV_COMPILE_ID), LOAD_FIELD | Unpublished.ENV_TASK << 24);
     compileInBackground();
-    long next = Holds.aroundCompiles(Detours.callee(Hook.NEXT_TASK), open);
+    long next = Holds.aroundCompiles(CompileSize.watching(Detours.callee(Hook.NEXT_TASK)), open);
     detours.redirect(Hook.NEXT_TASK, LargeCompiles.endingTurns(next, key));
     new Corrections(detours, key).install();
     markClassBases();

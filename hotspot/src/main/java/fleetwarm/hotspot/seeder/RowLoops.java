@@ -54,7 +54,7 @@ final class RowLoops {
   /** For good. A JVM that is built otherwise goes without. */
   static synchronized void install() {
     long rows = VmFlags.get("TypeProfileWidth");
-    if (!isTried && rows > 2) {
+    if (!isTried && rows > 1) {
       isTried = true;
       try {
         new Detours().redirect(Hook.ROWS_OF_C1, emitting((int) rows));
