@@ -2,6 +2,7 @@ package fleetwarm.hotspot.secrets;
 
 import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,10 +40,17 @@ final class Flow extends SourceInterpreter {
   /** The sources of all that is used otherwise than as a receiver or in a test for null. */
   private final Set<AbstractInsnNode> passedOn = new HashSet<>();
 
+  private final BitSet loadedVariables = new BitSet();
+
   private Flow(Class<?> holder, MethodNode code) throws AnalyzerException {
     super(ASM9);
     this.holder = holder;
     this.code = code;
+    for (AbstractInsnNode next : code.instructions.toArray()) {
+      if (next.getOpcode() == ALOAD) {
+        loadedVariables.set(((VarInsnNode) next).var);
+      }
+    }
     frames = new Analyzer<>(this).analyze(Type.getInternalName(holder), code);
   }
 
@@ -106,10 +114,15 @@ final class Flow extends SourceInterpreter {
     return new SourceValue(type.getSize(), new VarInsnNode(type.getOpcode(ILOAD), local));
   }
 
-  /** A variable is no source of a value. */
+  /**
+   * A variable is no source of a value. One that is never loaded keeps none: the table for a switch
+   * on an enum has a handler for each constant, whose exceptions would pile up in every frame.
+   */
   @Override
   public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
-    return value;
+    boolean isDead =
+        instruction.getOpcode() == ASTORE && !loadedVariables.get(((VarInsnNode) instruction).var);
+    return isDead ? new SourceValue(1) : value;
   }
 
   /** Nor is a cast. */
