@@ -13,8 +13,8 @@ import java.io.PrintStream;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The thread of {@code --metrics}. It answers {@code GET /metrics}, and HAProxy's check of an agent,
- * to one client at a time.
+ * The thread of {@code --metrics}. It answers {@code GET /metrics}, and HAProxy's check of an
+ * agent, to one client at a time.
  */
 final class MetricsPort implements Runnable {
   private static final int REQUEST_BYTES = 8192;

@@ -36,7 +36,8 @@ final class Monitor {
     String whyCold(Map<String, Number> statistics);
   }
 
-  private volatile Map<String, Number> latest = Map.of("cache_reachable", 0, "warm", 0, "seeder", 0, WEIGHT, FULL_WEIGHT);
+  private volatile Map<String, Number> latest =
+      Map.of("cache_reachable", 0, "warm", 0, "seeder", 0, WEIGHT, FULL_WEIGHT);
   private long dueNs = System.nanoTime() + PERIOD_NS;
   private @Nullable ClientTransport transport;
   private boolean seeding;

@@ -38,8 +38,8 @@ public final class HeapSizing {
   }
 
   /**
-   * Whether the serial collector has enlarged a small heap since the last call. That of JDK 25
-   * does so up to the limit before it looks for old garbage. See journal/a-seeders-memory.md.
+   * Whether the serial collector has enlarged a small heap since the last call. That of JDK 25 does
+   * so up to the limit before it looks for old garbage. See journal/a-seeders-memory.md.
    */
   public boolean hasGrown(long nowNs) {
     if (!isSerial || nowNs - dueNs < 0) {

@@ -30,7 +30,8 @@ final class RowLoopsTest {
     Number[] numbers = {1, 2L, 1, 3.0, 1, 2L};
     VmMethod use =
         requireNonNull(
-            vm.classOf(RowLoopsTest.class).method("use", "([Ljava/lang/Object;Ljava/lang/Object;)I"));
+            vm.classOf(RowLoopsTest.class)
+                .method("use", "([Ljava/lang/Object;Ljava/lang/Object;)I"));
     RowLoops.install();
     while (MethodState.of(use).level() != Jit.PROFILING) {
       VmCompilers.compile(use, Jit.PROFILING);
@@ -52,7 +53,10 @@ final class RowLoopsTest {
       if (at.rows() > 0) {
         rows.add(
             List.of(
-                at.receiver(0), (long) at.receiverCount(0), at.receiver(1), (long) at.receiverCount(1)));
+                at.receiver(0),
+                (long) at.receiverCount(0),
+                at.receiver(1),
+                (long) at.receiverCount(1)));
       }
     }
     assertThat(rows)
