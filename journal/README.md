@@ -94,6 +94,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 
 ## The client and the wire
 
+- [Following a build as one state machine](following-as-a-machine.md)
 - [One owner for the members](one-owner-for-the-members.md)
 - [Fetching a pack on a cold JVM](boot-path.md)
 - [The form of packs and the feed](pack-format.md)

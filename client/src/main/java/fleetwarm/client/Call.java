@@ -45,23 +45,22 @@ public final class Call implements Runnable {
 
   public final Link link;
   final Request request;
-  final long madeNs = System.nanoTime();
 
   private final int silenceMs;
   private final Queue<Event> events;
   private final List<String> tried = new ArrayList<>();
   private volatile long deadlineNs;
-  private volatile long readyNs = madeNs;
+  private volatile long readyNs = System.nanoTime();
   private volatile boolean queued;
   private volatile boolean lookingUp;
   private volatile boolean sealing;
   private volatile boolean finished;
-  private volatile boolean ended;
+  private volatile @Nullable Kind told;
   private volatile String problem = "no answer in time";
   private @Nullable Socket socket;
   private boolean aborted;
   private int heartbeatsLeft;
-  private long heldNs;
+  private volatile long heldNs;
   private long sentNs;
   private @Nullable String target;
   private @Nullable Connection connection;
@@ -138,14 +137,20 @@ public final class Call implements Runnable {
 
   private void end(Kind outcome) {
     finished = true;
-    try {
-      events.add(new Event(this, outcome));
-    } finally {
-      ended = true;
-    }
+    tell(outcome);
   }
 
-  /** After {@link Kind#ANSWERED}, false means that a large answer awaits a {@link Download}. */
+  void tell(Kind kind) {
+    told = kind;
+    events.add(new Event(this, kind));
+  }
+
+  /** Its latest event, even if that was lost to a full heap. */
+  @Nullable Kind told() {
+    return told;
+  }
+
+  /** After {@link Kind#ANSWERED}, false means that a large answer is left to its owner. */
   boolean hasAnswer() {
     return answer != null;
   }
@@ -157,6 +162,11 @@ public final class Call implements Runnable {
   /** After {@link Kind#ANSWERED}: whether the node has no room to keep this client. */
   boolean isNodeFull() {
     return Objects.requireNonNull(connection).isNodeFull();
+  }
+
+  /** After {@link Kind#ANSWERED}: what is lacking of the response. */
+  long bodyLeft() {
+    return frames == null ? 0 : frames.bodyLeft();
   }
 
   /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
@@ -176,7 +186,7 @@ public final class Call implements Runnable {
     if (answer instanceof Answer.Refused refused) {
       note(refused.message());
     }
-    if (!(answer instanceof Answer.Segments)) {
+    if (!(answer instanceof Answer.Segments head) || head.nonces().isEmpty()) {
       release();
     }
   }
@@ -275,11 +285,6 @@ public final class Call implements Runnable {
     return finished;
   }
 
-  /** Whether its last event is in the queue, or was lost to a full heap. */
-  boolean ended() {
-    return ended;
-  }
-
   boolean overdue() {
     return !finished && Clock.msUntil(deadlineNs) == 0;
   }
@@ -375,7 +380,7 @@ public final class Call implements Runnable {
     if (kept != null) {
       try {
         if (connection == null && !send(kept)) {
-          events.add(new Event(this, Kind.SILENT));
+          tell(Kind.SILENT);
         }
         kept.awaitResponse(deadlineNs);
         return kept;
@@ -385,7 +390,7 @@ public final class Call implements Runnable {
     }
     Connection fresh = connect();
     if (!send(fresh)) {
-      events.add(new Event(this, Kind.SILENT));
+      tell(Kind.SILENT);
       fresh.awaitResponse(deadlineNs); // A few bytes of a large answer must not win the race.
     }
     return fresh;
@@ -410,7 +415,7 @@ public final class Call implements Runnable {
       if (silenceMs >= CONNECT_MS) {
         throw silence;
       }
-      events.add(new Event(this, Kind.SILENT));
+      tell(Kind.SILENT);
       return connect(own(Sockets.current().tcp()), link.target, connectMs());
     }
   }

@@ -1,30 +1,35 @@
 package fleetwarm.client;
 
-import fleetwarm.codec.MalformedException;
+import fleetwarm.client.Download.Event;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.SealException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Gets answers of one frame from any node, and stays with a node while it serves well. It belongs
- * to one thread at a time.
+ * Gets answers of one frame from any node, and stays with a node while it serves well. It drives
+ * each {@link Download} on the caller's thread, and belongs to one thread at a time.
  */
 public final class Fetcher {
+  /** A node has said what every other would, so there is no use in asking again. */
+  public static final class Denied extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Denied(String problem) {
+      super(problem);
+    }
+  }
+
   private final Links links;
-  private List<Link> paced;
+  private SocketNodes nodes;
   private Pace pace;
   private int node;
-  private @Nullable Call answered;
 
   public Fetcher(Links links, int first) {
     this.links = links;
-    paced = links.all();
-    pace = new Pace(links.size());
+    nodes = new SocketNodes(links.all());
+    pace = new Pace(links.size(), System.nanoTime());
     node = first;
   }
 
@@ -34,7 +39,7 @@ public final class Fetcher {
     try {
       return fetchOnce(request, wanted, deadlineNs);
     } catch (IOException e) {
-      if (!links.hasSplitName()) {
+      if (!nodes.areOutdated()) {
         throw e;
       }
       return fetchOnce(request, wanted, deadlineNs);
@@ -44,42 +49,54 @@ public final class Fetcher {
   private <T extends Answer> T fetchOnce(Request request, Class<T> wanted, long deadlineNs)
       throws IOException, InterruptedException {
     links.renew();
-    if (!links.all().equals(paced)) {
-      paced = links.all();
-      pace = new Pace(links.size());
+    if (!links.all().equals(nodes.links)) {
+      nodes = new SocketNodes(links.all());
+      pace = new Pace(links.size(), System.nanoTime());
       node = 0;
     }
-    for (List<Link> left = new ArrayList<>(links.all()); ; ) {
-      while (!left.contains(links.all().get(node))) {
+    for (List<Integer> broken = new ArrayList<>(); ; ) {
+      List<Integer> order = Race.inTurn(node, nodes.size());
+      order.removeAll(broken);
+      Race race = new Race(nodes, order, order.size(), request, wanted, deadlineNs, Chance.RANDOM);
+      Download download = new Download(race, pace);
+      Event end = drive(download, deadlineNs);
+      node = download.hasBegun() ? download.node : order.get(0);
+      if (end == Event.DONE && wanted.isInstance(download.exchange().head)) {
+        return download.head(wanted);
+      } else if (end == Event.DONE && download.exchange().head instanceof Answer.Refused) {
+        throw new Denied(download.exchange().problem);
+      } else if (end != Event.MOVED) {
+        broken.add(node);
         moveOn();
-      }
-      Race race = new Race(left, left.indexOf(links.all().get(node)), left.size(), deadlineNs);
-      moveOn(); // For the case that nobody answers.
-      Call call = race.run(request, wanted);
-      node = call.link.index;
-      try {
-        T answer = new Download(call, pace, deadlineNs).answer(wanted);
-        pace.end();
-        answered = call;
-        return answer;
-      } catch (Download.Outpaced slow) {
-        node = slow.fasterNode;
-      } catch (IOException | MalformedException | SealException e) {
-        call.fail(e);
-        moveOn();
-        left.remove(call.link);
-        if (left.isEmpty() || Clock.msUntil(deadlineNs) == 0) {
-          throw new IOException(call.problem(), e);
+        if (end == Event.UNANSWERED) {
+          throw new IOException(race.problems());
+        } else if (broken.size() == nodes.size() || Clock.msUntil(deadlineNs) == 0) {
+          throw new IOException(download.exchange().problem);
         }
-      } finally {
-        call.abort(); // Closes the connection, unless the whole answer was read.
       }
     }
   }
 
-  /** The call that brought the last answer. */
-  Call answered() {
-    return Objects.requireNonNull(answered);
+  private Event drive(Download download, long deadlineNs) throws InterruptedException {
+    Event event = Event.NOTHING;
+    try {
+      for (boolean hasRead = false; ; hasRead = download.hasBegun()) {
+        long nowNs = System.nanoTime();
+        event = download.step(nowNs);
+        download.answerNs = 0; // Nothing here would show that the first answer met an outage.
+        if (event == Event.NOTHING && hasRead && nowNs - deadlineNs >= 0) {
+          download.exchange().fail(Frames.timeout());
+        } else if (event == Event.NOTHING) {
+          nodes.work(download.wakeNs(nowNs), null);
+        } else if (event != Event.HEAD) {
+          return event;
+        }
+      }
+    } finally {
+      if (event != Event.DONE) {
+        nodes.keepOnly(null);
+      }
+    }
   }
 
   /** Has the next fetch begin at another node. */

@@ -40,16 +40,6 @@ public final class Links {
     return all.size();
   }
 
-  /** Whether one of them is to a name that has turned out to stand for several places. */
-  boolean hasSplitName() {
-    for (Link link : all) {
-      if (link.isSplit) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns whether the nodes have changed. */
   public boolean renew() {
     return renew(network.approach.nearest());

@@ -25,14 +25,18 @@ final class Patience {
     return Clock.after(ms);
   }
 
-  /** Leaves time out of the present wait. */
-  void excuse(long ns) {
-    startNs += ns;
+  /** Ends a wait, with or without an answer. */
+  void end() {
+    took(Clock.msSince(startNs));
   }
 
-  /** Ends a wait, with or without an answer. One that ran out makes the next twice as long. */
-  void end() {
-    long tookMs = Clock.msSince(startNs);
+  /** How long the next wait may be. */
+  long ms() {
+    return ms;
+  }
+
+  /** Takes how long a wait was. One that ran out makes the next twice as long. */
+  void took(long tookMs) {
     ms = Math.min(Math.max(leastMs, Math.min(MARGIN * tookMs, 2 * ms)), MAX_MS);
   }
 }

@@ -1,97 +1,99 @@
 package fleetwarm.client;
 
+import fleetwarm.client.Exchange.Stage;
 import fleetwarm.protocol.Answer;
-import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one request answered by any node. It asks one at a time, and adds the next when that one
- * fails, refuses or stays silent. A silent node stays in the race, so when all nodes are merely
- * slow no work is thrown away. While it waits for one, it asks the others again now and then. It
- * ends where a {@link Download} begins. It is used once, by one thread.
+ * Gets the answer to one request begun by any node. It asks one at a time, and adds the next when
+ * that one fails, refuses or stays silent. A silent node stays in the race, so when all nodes are
+ * merely slow no work is thrown away. While it waits for one, it asks the others again now and
+ * then. It is handed the time, and does no I/O.
  */
-public final class Race {
-  /** A node has said what every other would, so there is no use in asking again. */
-  public static final class Denied extends IOException {
-    private static final long serialVersionUID = 1;
+final class Race {
+  /** A node, and the latest request to it. */
+  static final class Runner {
+    final int node;
+    Exchange exchange;
+    long askedNs;
 
-    Denied(Call call) {
-      super(call.problem());
+    /** Why its first request failed. A later one may have too little time to learn that again. */
+    @Nullable String problem;
+
+    Runner(int node, Exchange exchange, long askedNs) {
+      this.node = node;
+      this.exchange = exchange;
+      this.askedNs = askedNs;
     }
   }
 
-  private static final int LONGEST_FAVOUR_MS = 1_000;
+  private static final long MS = 1_000_000;
+  private static final long LONGEST_FAVOUR_NS = 1_000 * MS;
 
   /** With as much again at random, a fleet asks no more often than in any other outage. */
   private static final int AGAIN_MS = 400;
 
-  private final List<Link> links;
-  private final int first;
+  final Nodes nodes;
+
+  /** How many requests it has made. */
+  int asked;
+
+  private final List<Integer> order;
   private final int width;
-  private long deadlineNs;
+  private final Request request;
+  private final Class<? extends Answer> wanted;
+  private final long deadlineNs;
+  private final Random random;
+  private final List<Runner> runners = new ArrayList<>();
+
+  /** Those that are not asked just now, in the order in which they failed. */
+  private final List<Runner> failed = new ArrayList<>();
+
+  private @Nullable Exchange poll;
   private boolean favoursTheFirst;
+  private @Nullable Runner leader;
 
-  /** A poll that the node may hold past the deadline, behind a proxy that drops heartbeats. */
-  private @Nullable Call longPoll;
+  /** When the favour for the first node ends, or else when a failed node is asked again. */
+  private long dueNs;
 
-  private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
-  private final List<Call> calls = new ArrayList<>();
+  private boolean isLost;
 
-  /**
-   * A race that starts at {@code links[first % size]}, and gives up once {@code width} links have
-   * failed and none is silent.
-   */
-  Race(List<Link> links, int first, int width, long deadlineNs) {
-    this.width = Math.min(width, links.size());
-    this.links = links;
-    this.first = first;
+  /** It is lost once {@code width} nodes have failed and none is silent. */
+  Race(
+      Nodes nodes,
+      List<Integer> order,
+      int width,
+      Request request,
+      Class<? extends Answer> wanted,
+      long deadlineNs,
+      Random random) {
+    this.nodes = nodes;
+    this.order = order;
+    this.width = Math.min(width, order.size());
+    this.request = request;
+    this.wanted = wanted;
     this.deadlineNs = deadlineNs;
+    this.random = random;
   }
 
-  /**
-   * Asks the first link on its kept connection and on this thread, which is all that a healthy long
-   * poll needs. Its silence counts after {@code silenceMs}. Then {@link #run} must be called.
-   * Returns how long heartbeats held it, by which the deadline has moved.
-   */
-  long startOnKeptConnection(Request request, int silenceMs) {
-    Call call = newCall(nextLink(), request, silenceMs);
-    boolean hasStarted = call.startOnKeptConnection();
-    long heldNs = call.heldNs();
-    deadlineNs += heldNs;
-    if (hasStarted) {
-      call.run();
-    } else {
-      longPoll = Heartbeat.mostFor(request) > 0 && call.isSent() ? call : null;
-      call.link.submit(call);
-      events.add(new Call.Event(call, Call.Kind.SILENT));
+  /** All nodes in turn, beginning with {@code first % size}. */
+  static List<Integer> inTurn(int first, int size) {
+    List<Integer> order = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      order.add((first + i) % size);
     }
-    return heldNs;
+    return order;
   }
 
-  /** Returns the first call with the wanted answer or a large one, and aborts all others. */
-  Call run(Request request, Class<? extends Answer> wanted)
-      throws IOException, InterruptedException {
-    Call winner = null;
-    try {
-      winner = awaitWinner(request, wanted);
-      return winner;
-    } finally {
-      for (Call call : calls) {
-        if (!call.equals(winner)) {
-          call.abort();
-        }
-        if (winner == null || !call.link.equals(winner.link)) {
-          call.link.closeIdle();
-        }
-      }
-    }
+  /** Gives the first node a request that it may hold. Only the others must answer at once. */
+  void beginWithPoll(Request itsRequest, int silenceMs, long nowNs) {
+    poll = nodes.poll(order.get(0), itsRequest, silenceMs, deadlineNs);
+    runners.add(new Runner(order.get(0), poll, nowNs));
+    asked++;
   }
 
   /** For when the first node's answer is worth more. If another is quick, that costs no time. */
@@ -99,121 +101,115 @@ public final class Race {
     favoursTheFirst = true;
   }
 
-  /** How many nodes were asked. */
-  int asked() {
-    return calls.size();
+  /** Returns the winner once there is one. */
+  @Nullable Runner step(long nowNs) {
+    for (Runner runner : runners) {
+      look(runner, nowNs);
+    }
+    if (leader != null) {
+      Runner first = runners.get(0);
+      boolean waits = favoursTheFirst && !first.equals(leader) && !failed.contains(first);
+      return waits && nowNs - dueNs < 0 ? null : leader;
+    }
+    boolean isOverdue = !runners.isEmpty() && nowNs - deadlineNs - heldNs() >= 0;
+    isLost = failed.size() >= Math.max(width, runners.size()) || (isOverdue && isNoneAtWork());
+    if (!isLost && !isOverdue) {
+      askAnother(nowNs);
+    }
+    return null;
   }
 
-  private Call awaitWinner(Request request, Class<? extends Answer> wanted)
-      throws IOException, InterruptedException {
-    int silenceMs = links.get(0).network.firstSilenceMs;
-    boolean askNext = calls.isEmpty();
-    List<Link> failed = new ArrayList<>();
-    long againNs = 0;
-    Call held = longPoll;
-    for (int ended = 0; ended < Math.max(width, calls.size()); ) {
-      boolean overdue = Clock.msUntil(deadlineNs) == 0 && !calls.isEmpty();
-      if (askNext && !overdue && calls.size() < links.size()) {
-        Call call = newCall(nextLink(), request, calls.isEmpty() ? silenceMs : 2 * silenceMs);
-        call.link.submit(call);
-      } else if (!overdue && held != null && isOnlyHope(held, askNext)) {
-        held.abort();
-        held.link.submit(newCall(held.link, request, 2 * silenceMs));
-        held = null;
-      } else if (!overdue
-          && calls.size() >= links.size()
-          && !failed.isEmpty()
-          && Clock.msUntil(againNs) == 0) {
-        Link link = failed.remove(0);
-        link.submit(newCall(link, request, 2 * silenceMs));
-        againNs = afterAPause();
-      }
-      boolean last = overdue && isNoneAtWork();
-      Call.Event event = events.poll(last ? 0 : silenceMs, TimeUnit.MILLISECONDS);
-      Call latest = calls.get(calls.size() - 1);
-      if (event == null) {
-        if (last) {
-          break;
-        }
-        askNext = latest.stalled();
-      } else if (event.kind() == Call.Kind.ANSWERED && mayBe(wanted, event.call())) {
-        return favoursTheFirst ? firstOr(event.call(), wanted) : event.call();
-      } else if (event.kind() == Call.Kind.ANSWERED && deniesAFetch(wanted, event.call())) {
-        throw new Denied(event.call());
-      } else {
-        askNext = event.call().equals(latest);
-        if (event.kind() != Call.Kind.SILENT) {
-          ended++;
-          if (held != null || !event.call().equals(longPoll)) {
-            failed.add(event.call().link);
-          }
-          againNs = afterAPause();
-        }
-      }
-    }
+  /** When it needs its next step, unless an exchange changes sooner. */
+  long wakeNs(long nowNs) {
+    return leader != null ? dueNs : nowNs + nodes.silenceMs() * MS;
+  }
+
+  boolean isLost() {
+    return isLost;
+  }
+
+  /** How long heartbeats have held its poll, by which the deadline has moved. */
+  long heldNs() {
+    return poll == null ? 0 : poll.heldNs;
+  }
+
+  /** What each node has done, in words for the user. */
+  String problems() {
     List<String> problems = new ArrayList<>();
-    for (Call call : calls.subList(0, Math.min(calls.size(), links.size()))) {
-      problems.add(call.problem());
+    for (Runner runner : runners) {
+      problems.add(runner.problem != null ? runner.problem : runner.exchange.problem);
     }
-    throw new IOException(String.join("; ", problems));
+    return String.join("; ", problems);
   }
 
-  /** Whether all other nodes have had their chance, and so a prompt answer is asked of this one. */
-  private boolean isOnlyHope(Call held, boolean isLatestSilent) {
-    return !held.finished()
-        && calls.size() >= links.size()
-        && (isLatestSilent || calls.get(calls.size() - 1).finished());
-  }
-
-  /** The time that the winner took shows how busy all nodes are. */
-  private Call firstOr(Call winner, Class<? extends Answer> wanted) throws InterruptedException {
-    Call favourite = calls.get(0);
-    long endNs = Clock.after(Math.min(2 * Clock.msSince(winner.madeNs), LONGEST_FAVOUR_MS));
-    while (!winner.equals(favourite)) {
-      Call.Event event =
-          events.poll(favourite.ended() ? 0 : Clock.msUntil(endNs), TimeUnit.MILLISECONDS);
-      if (event == null) {
-        break;
+  private void look(Runner runner, long nowNs) {
+    Stage stage = runner.exchange.stage;
+    if (stage == Stage.ANSWERED && settlesIt(runner.exchange.head)) {
+      if (leader == null || runner.equals(runners.get(0))) {
+        leader = runner;
+        // The time that it took shows how busy all nodes are.
+        dueNs = nowNs + Math.min(2 * (nowNs - runner.askedNs), LONGEST_FAVOUR_NS);
       }
-      if (event.call().equals(favourite) && event.kind() != Call.Kind.SILENT) {
-        return event.kind() == Call.Kind.ANSWERED && mayBe(wanted, favourite) ? favourite : winner;
-      }
+    } else if ((stage == Stage.ANSWERED || stage == Stage.FAILED) && !failed.contains(runner)) {
+      failed.add(runner);
+      runner.problem = runner.problem != null ? runner.problem : runner.exchange.problem;
+      dueNs = leader != null ? dueNs : afterAPause(nowNs);
     }
-    return winner;
   }
 
-  /** A refusal is never large. */
-  private static boolean mayBe(Class<? extends Answer> wanted, Call call) {
-    return !call.hasAnswer() || wanted.isInstance(call.answer());
+  /** A refusal is never large. Every node would refuse an invalid fetch. */
+  private boolean settlesIt(@Nullable Answer head) {
+    return head == null
+        || wanted.isInstance(head)
+        || (head instanceof Answer.Refused refused
+            && refused.reason() == Answer.Reason.INVALID
+            && wanted == Answer.Found.class);
   }
 
-  private static boolean deniesAFetch(Class<? extends Answer> wanted, Call call) {
-    return call.answer() instanceof Answer.Refused refused
-        && refused.reason() == Answer.Reason.INVALID
-        && wanted == Answer.Found.class;
+  private void askAnother(long nowNs) {
+    boolean isNextDue = runners.isEmpty() || hasHadItsChance(runners.size() - 1, nowNs);
+    if (runners.size() < order.size()) {
+      if (isNextDue) {
+        int node = order.get(runners.size());
+        runners.add(new Runner(node, ask(node), nowNs));
+      }
+    } else if (isNextDue && runners.get(0).exchange.isHeld && !failed.contains(runners.get(0))) {
+      askAgain(runners.get(0), nowNs); // A proxy may be dropping its heartbeats.
+    } else if (!failed.isEmpty() && nowNs - dueNs >= 0) {
+      askAgain(failed.remove(0), nowNs);
+      dueNs = afterAPause(nowNs);
+    }
   }
 
-  /** Every other call keeps its own deadline, and may only be waiting for a core. */
+  private boolean hasHadItsChance(int place, long nowNs) {
+    Runner runner = runners.get(place);
+    Stage stage = runner.exchange.stage;
+    return stage == Stage.SILENT
+        || failed.contains(runner)
+        || (stage == Stage.BLOCKED && nowNs - runner.askedNs >= nodes.silenceMs() * MS);
+  }
+
+  private void askAgain(Runner runner, long nowNs) {
+    runner.exchange = ask(runner.node);
+    runner.askedNs = nowNs;
+  }
+
+  private Exchange ask(int node) {
+    int silenceMs = (asked++ == 0 ? 1 : 2) * nodes.silenceMs();
+    return nodes.ask(node, request, silenceMs, deadlineNs + heldNs());
+  }
+
+  /** Every other exchange keeps its own deadline, and may only be waiting for a core. */
   private boolean isNoneAtWork() {
-    for (Call call : calls) {
-      if (!call.ended() && (call.finished() || !call.stalled())) {
+    for (Runner runner : runners) {
+      if (!failed.contains(runner) && runner.exchange.stage != Stage.BLOCKED) {
         return false;
       }
     }
     return true;
   }
 
-  private static long afterAPause() {
-    return Clock.after(AGAIN_MS + (long) Chance.RANDOM.nextInt(AGAIN_MS));
-  }
-
-  private Link nextLink() {
-    return links.get((first + calls.size()) % links.size());
-  }
-
-  private Call newCall(Link link, Request request, int silenceMs) {
-    Call call = new Call(link, request, deadlineNs, silenceMs, events);
-    calls.add(call);
-    return call;
+  private long afterAPause(long nowNs) {
+    return nowNs + (AGAIN_MS + random.nextInt(AGAIN_MS)) * MS;
   }
 }

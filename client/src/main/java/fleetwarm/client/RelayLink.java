@@ -160,8 +160,8 @@ final class RelayLink {
     nsPerByte = hasMetAHerd ? SHARED_NS_PER_BYTE : NS_PER_BYTE;
   }
 
-  /** Returns the response that holds one of the segments, once its frame is whole. */
-  Frames fetch(Link node, List<byte[]> nonces, int index) throws IOException {
+  /** Returns the response that holds the first of the segments, once its frame is whole. */
+  Frames fetch(Link node, List<byte[]> nonces) throws IOException {
     if (isPaused && connection != null && connection.socket().hasInput()) {
       end();
       isPaused = false;
@@ -169,14 +169,14 @@ final class RelayLink {
     if (shortcut.isAhead() && !hasMetAHerd && ++detours > FEW_DETOURS) {
       throw new SocketTimeoutException("it is much slower than the node");
     }
-    Frames direct = isPaused ? null : takeShortcutIfDue(node, nonces.get(index));
+    Frames direct = isPaused ? null : takeShortcutIfDue(node, nonces.get(0));
     if (direct != null) {
       return direct;
     }
     if (!isPaused) {
       Connection open = connection != null ? connection : connect();
       try {
-        Frames frames = fetch(open, node, nonces, index);
+        Frames frames = fetch(open, node, nonces);
         pauses = 0;
         detours = 0;
         return frames;
@@ -193,7 +193,7 @@ final class RelayLink {
       throw Frames.timeout();
     }
     long startNs = System.nanoTime();
-    Frames frames = detourTo(node).fetch(nonces.get(index));
+    Frames frames = detourTo(node).fetch(nonces.get(0));
     leftNs = Math.min(ALLOWANCE_NS, leftNs + System.nanoTime() - startNs);
     return frames;
   }
@@ -234,12 +234,11 @@ final class RelayLink {
     nodeLeftNs = nodeAllowanceNs;
   }
 
-  private Frames fetch(Connection open, Link node, List<byte[]> nonces, int index)
-      throws IOException {
+  private Frames fetch(Connection open, Link node, List<byte[]> nonces) throws IOException {
     String headers =
         (Relaying.NODE_HEADER + ": " + node.place.exactly() + "\r\n")
-            + (Relaying.NEXT_HEADER + ": " + Relaying.next(nonces, index));
-    open.get(address, Relaying.PATH + Relaying.hex(nonces.get(index)), headers);
+            + (Relaying.NEXT_HEADER + ": " + Relaying.next(nonces, 0));
+    open.get(address, Relaying.PATH + Relaying.hex(nonces.get(0)), headers);
     long startNs = System.nanoTime();
     long status = open.readHead(startNs + leftNs);
     for (; status == Heartbeat.HTTP_STATUS; status = open.readHead(startNs + leftNs)) {
@@ -250,7 +249,7 @@ final class RelayLink {
       if (nodeLeftNs <= 0) {
         throw new SocketTimeoutException("its download from the node is too slow");
       }
-      Frames direct = takeShortcutIfDue(node, nonces.get(index));
+      Frames direct = takeShortcutIfDue(node, nonces.get(0));
       if (direct != null) {
         return direct;
       }

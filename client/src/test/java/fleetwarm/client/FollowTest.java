@@ -350,7 +350,7 @@ class FollowTest extends Fixture {
     Call call = new Call(renewed, Request.Members.ask(), Clock.after(50), 100, events);
     renewed.submit(call);
 
-    eventually(() -> call.ended() || resolver.hanging.get() > 1);
+    eventually(() -> call.finished() || resolver.hanging.get() > 1);
     assertThat(resolver.hanging).hasValue(1);
     assertThat(call.problem()).endsWith("the name lookup hangs");
     network.close();

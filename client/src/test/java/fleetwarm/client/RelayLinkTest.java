@@ -70,7 +70,7 @@ class RelayLinkTest extends Fixture {
   }
 
   private int fetch() throws IOException {
-    return relay.fetch(node, List.of(new byte[1]), 0).length();
+    return relay.fetch(node, List.of(new byte[1])).length();
   }
 
   private Address serve(int length, Runnable first) throws IOException {

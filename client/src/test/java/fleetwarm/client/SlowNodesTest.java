@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The first nodes that a client asks begin their answers, and then are slow. {@link PaceTest} has
- * the time that each may cost.
+ * The first nodes that a client asks begin their answers, and then are slow. {@link FollowingTest}
+ * has the time that each may cost.
  */
 class SlowNodesTest extends Fixture {
   private static final int MINORITY = 3;
@@ -159,23 +159,6 @@ class SlowNodesTest extends Fixture {
     eventually(() -> recorder.booted);
     assertThat(nodes.stream().mapToLong(node -> node.sentBytes.get()).sum())
         .isLessThan(nodes.get(0).packBytes() * 5 / 4);
-  }
-
-  @Test
-  void start_allNodesAreSlowToAnswer_joinsNoSecondQueue() throws Exception {
-    List<FakeNode> nodes = cluster(3);
-    storeLarge(nodes, "a", true);
-    storeLarge(nodes, "b", true);
-    for (FakeNode node : nodes) {
-      node.delayMs = 800;
-      node.throttleMs = 20;
-    }
-    client(nodes);
-
-    eventually(() -> recorder.booted);
-    assertThat(nodes.stream().flatMap(node -> node.requests(Request.Follow.class).stream()))
-        .filteredOn(asked -> asked.cursor().position().length == 0)
-        .hasSizeLessThanOrEqualTo(nodes.size());
   }
 
   private List<FakeNode> clusterWhoseFirstTwoAskedDie() throws IOException {

@@ -18,7 +18,6 @@ import fleetwarm.client.Links;
 import fleetwarm.client.Network;
 import fleetwarm.client.Parcel;
 import fleetwarm.client.Quorum;
-import fleetwarm.client.Race;
 import fleetwarm.client.StatusPages;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
@@ -426,7 +425,7 @@ public final class CacheAdmin implements AutoCloseable {
         Answer.Found found = fetcher.fetch(request, Answer.Found.class, deadlineNs);
         found.check(request.fingerprint());
         return found;
-      } catch (Race.Denied e) {
+      } catch (Fetcher.Denied e) {
         throw e;
       } catch (IOException | MalformedException e) {
         if (e instanceof MalformedException) {

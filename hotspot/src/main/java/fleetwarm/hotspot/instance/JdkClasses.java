@@ -151,7 +151,6 @@ final class JdkClasses {
       java.util.concurrent.ConcurrentHashMap$TreeNode
       java.util.concurrent.CopyOnWriteArrayList$COWIterator
       java.util.concurrent.locks.AbstractQueuedSynchronizer$ExclusiveNode
-      java.util.concurrent.locks.ReentrantLock$FairSync
       java.util.function.LongSupplier
       java.util.zip.DataFormatException
       java.util.zip.ZipException

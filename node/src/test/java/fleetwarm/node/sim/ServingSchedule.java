@@ -41,13 +41,14 @@ final class ServingSchedule implements AutoCloseable {
   final Promises promises;
   boolean rough = true;
   boolean revokes;
+  SimDriver.Bug bug = SimDriver.Bug.NONE;
 
   private final List<SimNode> nodes = new ArrayList<>();
   private final SimNetwork network;
   private final Faults faults;
   private final SimService.Setup setup;
   private final List<SimService> services = new ArrayList<>();
-  private final List<SimFollower> followers = new ArrayList<>();
+  private final List<SimDriver> followers = new ArrayList<>();
 
   ServingSchedule(long seed, Sealer sealer, Path folder, Consumer<String> trace) {
     this.sealer = sealer;
@@ -102,7 +103,7 @@ final class ServingSchedule implements AutoCloseable {
     return new Totals(
         canary.saved.size(),
         followers.stream().mapToLong(follower -> follower.segments).sum(),
-        followers.stream().mapToLong(follower -> follower.completeAnswers).sum(),
+        followers.stream().mapToLong(follower -> follower.instance.completeAnswers).sum(),
         followers.stream().mapToLong(follower -> follower.heartbeats).sum());
   }
 
@@ -124,7 +125,7 @@ final class ServingSchedule implements AutoCloseable {
     addFollower();
     await(
         "a follower keeps its code",
-        () -> followers.stream().allMatch(one -> one.hasHeardOfRevocation));
+        () -> followers.stream().allMatch(one -> one.instance.hasHeardOfRevocation));
     world.runFor(1_000);
     check(canary.saved.size() == saved, () -> "code of a revoked build is saved");
   }
@@ -153,13 +154,12 @@ final class ServingSchedule implements AutoCloseable {
   }
 
   private void addFollower() {
-    SimFollower follower = new SimFollower(this, sealer);
-    followers.add(follower);
-    follower.poll();
+    List<Integer> seats = world.shuffled(nodes.stream().map(node -> node.index).toList());
+    followers.add(new SimDriver(this, seats, bug));
   }
 
   private boolean haveAllEverything() {
-    return followers.stream().allMatch(one -> one.lacking(canary.saved.size()).isEmpty());
+    return followers.stream().allMatch(one -> one.instance.lacking(canary.saved.size()).isEmpty());
   }
 
   /**

@@ -13,11 +13,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Takes {@code -Dschedules} and {@code -Dseed} as {@link SimulationTest} does. */
 class ServingSimulationTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long SCHEDULES = Long.getLong("schedules", 100);
+  private static final long SCHEDULES_TO_CATCH_A_BUG = 100;
 
   @TempDir Path folder;
   private Sealer sealer;
@@ -57,6 +60,32 @@ class ServingSimulationTest {
 
     System.out.printf("checked %d answers after a revocation%n", answers);
     assertThat(answers).isGreaterThan(schedules);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void schedules_plantedBug_breakAPromise(SimDriver.Bug bug) throws IOException {
+    long seed = 0;
+    while (seed < SCHEDULES_TO_CATCH_A_BUG && !brokenPromise(seed, bug).contains(bug.symptom)) {
+      seed++;
+    }
+    System.out.println("simulated " + bug + ": caught by seed " + seed);
+    assertThat(seed).isLessThan(SCHEDULES_TO_CATCH_A_BUG);
+  }
+
+  private String brokenPromise(long seed, SimDriver.Bug bug) throws IOException {
+    try (ServingSchedule schedule =
+        new ServingSchedule(seed, sealer, Files.createTempDirectory(folder, "node"), line -> {})) {
+      schedule.bug = bug;
+      if (bug == SimDriver.Bug.OVERLOOK_A_REVOCATION) {
+        schedule.runWithRevocations();
+      } else {
+        schedule.run();
+      }
+      return "";
+    } catch (Promises.Broken broken) {
+      return broken.getMessage();
+    }
   }
 
   @Test

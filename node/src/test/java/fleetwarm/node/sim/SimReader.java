@@ -5,11 +5,10 @@ import static fleetwarm.node.sim.SimCanary.BUILD;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
-import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,7 +30,7 @@ final class SimReader {
 
   private final SimCluster cluster;
   private final SimNode node;
-  private final Outgoing opener;
+  private final SegmentOpener opener;
   private final SegmentReader reader = new SegmentReader(BUILD);
   private final Set<Long> variants = new HashSet<>();
   private byte[] position = Cursor.START.position();
@@ -39,7 +38,7 @@ final class SimReader {
   SimReader(SimCluster cluster, SimNode node) {
     this.cluster = cluster;
     this.node = node;
-    opener = SimFollower.openerOfSegments(cluster.sealer);
+    opener = new SegmentOpener(cluster.sealer);
     poll();
   }
 
@@ -58,15 +57,12 @@ final class SimReader {
 
   private void hear(Answer answer, Stretch stretch) {
     if (answer instanceof Answer.Segments head) {
-      ByteBuffer body = SimFollower.read(stretch);
-      for (byte[] nonce : head.nonces()) {
+      for (Segment segment : opener.open(head, stretch)) {
         if (segmentsLeft-- == 0) {
           stretch.release().run();
           return;
         }
-        byte[] frame = new byte[body.getInt(body.position())];
-        body.get(frame);
-        for (Received entry : reader.read(opener.openSegment(nonce, frame))) {
+        for (Received entry : reader.read(segment)) {
           arrivedAtMs.putIfAbsent(entry.routine(), cluster.world.nowMs());
           firstVariants.putIfAbsent(entry.routine(), entry.variant());
           repeats += variants.add(entry.variant()) ? 0 : 1;

@@ -14,7 +14,7 @@ import java.util.function.BiConsumer;
 final class SimReply implements Reply {
   boolean abandoned;
   boolean ended;
-  int heartbeats;
+  Runnable onHeartbeat = () -> {};
 
   private final BiConsumer<Answer, Stretch> onEnd;
 
@@ -56,7 +56,7 @@ final class SimReply implements Reply {
   @Override
   public void heartbeat() {
     check(!ended, () -> "a heartbeat follows the answer");
-    heartbeats++;
+    onHeartbeat.run();
   }
 
   @Override

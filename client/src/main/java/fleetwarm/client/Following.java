@@ -1,0 +1,338 @@
+package fleetwarm.client;
+
+import fleetwarm.client.Download.Event;
+import fleetwarm.codec.MalformedException;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Segment;
+import fleetwarm.protocol.SegmentReader;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The following of a build: the boot pack and then the feed, from one node while it serves well. It
+ * is a state machine that is handed the time, does no I/O, and belongs to one thread.
+ *
+ * <p>It pauses, {@linkplain #ask asks}, {@linkplain Download downloads} the answer, and pauses
+ * again. Beside a long download it makes {@link SidePolls}. Its driver calls {@link #ask} whenever
+ * {@link #isDue}, and {@link #step} when that has said, or an {@link Exchange} has changed. {@link
+ * Follower} drives it over sockets, and the node's simulation in simulated time.
+ */
+public final class Following {
+  /** So many followers at one node may be downloading the pack together. */
+  static final int HERD = 16;
+
+  /** For the start of an answer, from whichever node, where links are fast. */
+  static final int ANSWER_MS = 3_000;
+
+  private static final long MS = 1_000_000;
+
+  /** How late a long poll may be before another node is asked too. */
+  private static final int POLL_SLACK_MS = 300;
+
+  /** The shortest time between polls that bring nothing. */
+  private static final int EMPTY_POLL_MS = 50;
+
+  /** During an outage a round asks so few nodes, or the fleet would swamp them as they start. */
+  private static final int PROBE_WIDTH = 2;
+
+  private static final int FAILURES_UNTIL_PROBING = 3;
+
+  /** With as much again at random, the pause between polls while no node has room to hold one. */
+  private static final int FULL_NODE_MS = 500;
+
+  /** Nodes may answer at once about a revoked build. */
+  private static final int REVOKED_POLL_MS = 1_000;
+
+  /** When it asks its first node again. A node that is back so gets its share gradually. */
+  private static final int SOONEST_RETURN_MS = 15_000;
+
+  private static final int RETURN_SPREAD_MS = 45_000;
+
+  private final CacheClient.Config config;
+  private final Desk desk;
+  private final Inbox inbox;
+  private final Meters meters;
+  private final Random random;
+  private final SegmentReader reader;
+  private final Backoff backoff;
+  private final Patience patience = new Patience(ANSWER_MS);
+  private final SidePolls side;
+
+  private Nodes nodes;
+  private Pace pace;
+  private int node;
+
+  /** Null during a pause. */
+  private @Nullable Download download;
+
+  private long askedNs;
+  private long resumeNs;
+  private long returnNs;
+  private byte[] position = Cursor.START.position();
+  private String toldState = "";
+  private int failures;
+  private int emptyAnswers;
+  private int newsInARow;
+  private boolean isConnected;
+  private boolean isAway;
+  private boolean isUnanswered;
+  private boolean justBooted;
+  private boolean hasCaughtUp;
+  private boolean movedForSpeed;
+
+  /** One that only receives, for a driver of the caller's own. */
+  public Following(
+      CacheClient.Config config, Receiver receiver, Nodes nodes, Random random, long nowNs) {
+    this(config, new Desk(receiver, Desk.standardBudget()), nodes, random, nowNs);
+  }
+
+  Following(CacheClient.Config config, Desk desk, Nodes nodes, Random random, long nowNs) {
+    this.config = config;
+    this.desk = desk;
+    this.nodes = nodes;
+    this.random = random;
+    inbox = desk.inbox;
+    meters = desk.meters;
+    reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
+    backoff = new Backoff(random);
+    side = new SidePolls(config, desk, random, nowNs);
+    pace = new Pace(nodes.size(), nowNs);
+    resumeNs = nowNs;
+  }
+
+  /** How many nodes a round asks. */
+  static int widthAfter(int failures) {
+    return failures < FAILURES_UNTIL_PROBING ? Integer.MAX_VALUE : PROBE_WIDTH;
+  }
+
+  /** Whether its pause is over. It tells at once that revoked code has been dropped. */
+  public boolean isDue(long nowNs) {
+    return download == null
+        && (nowNs - resumeNs >= 0
+            || (desk.warmth.isRevoked() && !toldState.equals(desk.warmth.state())));
+  }
+
+  /** Makes the next request. A relay may have advised in which order to ask the nodes. */
+  public void ask(@Nullable List<Integer> advice, long nowNs) {
+    boolean goesBack = isConnected && emptyAnswers > 0 && isTimeToReturn(nowNs);
+    List<Integer> order = advice != null ? advice : Race.inTurn(goesBack ? 0 : node, nodes.size());
+    if (goesBack) {
+      order.add(1, order.remove(node)); // If the first is still away, it stays where it is.
+    }
+    toldState = desk.warmth.state();
+    askedNs = nowNs;
+    long deadlineNs = nowNs + patience.ms() * MS;
+    int width = widthAfter(failures);
+    Race race =
+        new Race(nodes, order, width, request(0), Answer.Segments.class, deadlineNs, random);
+    download = new Download(race, pace);
+    if (goesBack || advice != null) {
+      race.favourTheFirst();
+    } else if (isConnected) {
+      // A pack may be partial, or have taken long, so the poll after one is not a long poll.
+      int waitMs = justBooted ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
+      int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + POLL_SLACK_MS;
+      race.beginWithPoll(request(waitMs), silenceMs, nowNs);
+    }
+  }
+
+  /** Takes what has come, and returns when it needs its next step at the latest. */
+  public long step(long nowNs) {
+    long wakeNs = download != null ? advance(download, nowNs) : resumeNs;
+    if (download == null && inbox.isRevoked() && !desk.warmth.isRevoked()) {
+      wakeNs = Clock.earlier(wakeNs, nowNs + EMPTY_POLL_MS * MS);
+    }
+    return side.step(nodes, download, hasCaughtUp, wakeNs, nowNs);
+  }
+
+  /** Turns to the next node, after a step has thrown. */
+  void recover(long nowNs) {
+    nodes.keepOnly(null);
+    failOver(nowNs);
+  }
+
+  /** Goes on with other nodes, in a pause. The one that served it is their first, if it is one. */
+  void turnTo(Nodes others, boolean staysConnected, long nowNs) {
+    side.close();
+    nodes = others;
+    pace = new Pace(others.size(), nowNs);
+    node = 0;
+    failures = 0;
+    isConnected = staysConnected;
+  }
+
+  void close() {
+    side.close();
+  }
+
+  /** The node that serves it, or -1. */
+  int server() {
+    return isConnected ? node : -1;
+  }
+
+  /** Whether it has yet to finish its pack. */
+  boolean isBooting() {
+    return position.length == 0;
+  }
+
+  /** Whether no node answered its last request. */
+  boolean isUnanswered() {
+    return isUnanswered;
+  }
+
+  /** A start that goes well asks for the members only once it has its pack. */
+  boolean wantsTheMembers() {
+    return hasCaughtUp || failures > 0 || desk.warmth.isRevoked();
+  }
+
+  private boolean isTimeToReturn(long nowNs) {
+    boolean isDue = node != 0 && isAway && nowNs - returnNs >= 0;
+    if (isDue || !isAway) {
+      returnNs = nowNs + (SOONEST_RETURN_MS + random.nextInt(RETURN_SPREAD_MS)) * MS;
+    }
+    isAway = node != 0;
+    return isDue;
+  }
+
+  private Request request(int waitMs) {
+    Cursor cursor = new Cursor(reader.chain(), position);
+    return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs, toldState);
+  }
+
+  private long advance(Download present, long nowNs) {
+    boolean wasRacing = !present.hasBegun();
+    Event event = present.step(nowNs);
+    if (wasRacing && (present.hasBegun() || event == Event.UNANSWERED)) {
+      patience.took((nowNs - askedNs - present.race.heldNs()) / MS);
+      meters.requests.addAndGet(present.race.asked);
+      isUnanswered = !present.hasBegun();
+      // A long poll's wait says nothing of the nodes' load.
+      present.answerNs = isConnected ? 0 : present.answerNs;
+    }
+    node = present.hasBegun() ? present.node : node;
+    try {
+      take(event, present, nowNs);
+    } catch (MalformedException e) {
+      present.exchange().fail(e);
+      failOver(nowNs);
+    }
+    return event == Event.NOTHING && download != null ? present.wakeNs(nowNs) : nowNs;
+  }
+
+  private void take(Event event, Download from, long nowNs) {
+    if (event == Event.HEAD) {
+      hear(from, from.head(Answer.Segments.class));
+    } else if (event == Event.UNANSWERED) {
+      giveUp(from.race, nowNs);
+    } else if (event == Event.BROKEN) {
+      failOver(nowNs);
+    } else if (inbox.isRevoked() && from.hasBegun()) {
+      heedRevocation(event, nowNs);
+    } else if (event == Event.SEGMENT) {
+      deliver(from, from.segment());
+    } else if (event == Event.MOVED) {
+      nodes.keepOnly(null);
+      movedForSpeed = true;
+      disconnect(0, 0, nowNs);
+    } else if (event == Event.DONE) {
+      finish(from.head(Answer.Segments.class), from.exchange().isNodeFull, nowNs);
+    }
+  }
+
+  private void hear(Download from, Answer.Segments head) {
+    desk.hear(head);
+    if (isBooting() && head.crowd() >= HERD) {
+      from.expectAHerd();
+    }
+  }
+
+  private void deliver(Download from, Segment segment) {
+    if (movedForSpeed && segment.previous() == 0 && reader.chain() != 0) {
+      from.startedOver();
+    }
+    List<Received> entries = reader.read(segment, desk.lends);
+    inbox.leave(reader.takeLeft());
+    (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
+    inbox.deliver(entries);
+  }
+
+  private void finish(Answer.Segments head, boolean isNodeFull, long nowNs) {
+    justBooted = isBooting();
+    hasCaughtUp |= !justBooted; // The first poll brings all that a stale pack lacked.
+    position = head.position();
+    meters.partial = head.isPartial();
+    emptyAnswers = head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
+    // Publishers divide their work by the feed, so theirs stays prompt.
+    newsInARow = emptyAnswers > 0 || desk.outbox.wasUsed() ? 0 : newsInARow + 1;
+    desk.reports.oneIn = Math.max(1, head.reportOneIn());
+    movedForSpeed = false;
+    int gapMs = Math.max(head.pollGapMs(newsInARow), emptyAnswers > 0 ? EMPTY_POLL_MS : 0);
+    stay(justBooted ? nowNs : askedNs + gapMs * MS);
+    if (isBooting()) {
+      return; // A large pack comes in several answers.
+    }
+    inbox.booted();
+    // The others are spread over all nodes.
+    int crowd = (int) Math.min(1 + (head.crowd() - 1L) * nodes.size(), Integer.MAX_VALUE);
+    desk.borrowed.crowd(crowd);
+    inbox.crowd(crowd);
+    if (isNodeFull && !justBooted) {
+      // It stays while news is coming, as a move costs claims that it has had already.
+      disconnect(Math.min(emptyAnswers, 1), FULL_NODE_MS + random.nextInt(FULL_NODE_MS), nowNs);
+    }
+  }
+
+  private void heedRevocation(Event event, long nowNs) {
+    if (event != Event.DONE) {
+      nodes.keepOnly(null);
+    }
+    emptyAnswers = 0; // No long poll, as a confirmation must be repeated.
+    stay(nowNs + REVOKED_POLL_MS * MS);
+    inbox.crowd(1);
+  }
+
+  private void giveUp(Race lost, long nowNs) {
+    nodes.keepOnly(null);
+    if (nodes.areOutdated()) {
+      isUnanswered = false;
+      pauseUntil(nowNs);
+      return;
+    }
+    meters.problem = lost.problems();
+    failures++;
+    disconnect(PROBE_WIDTH, backoff.nextMs(), nowNs);
+    inbox.reachable(false);
+  }
+
+  private void failOver(long nowNs) {
+    failures++;
+    disconnect(1, backoff.nextMs(), nowNs);
+    if (failures > nodes.size()) {
+      inbox.reachable(false);
+    }
+  }
+
+  private void stay(long untilNs) {
+    isConnected = true;
+    failures = 0;
+    backoff.reset();
+    pauseUntil(untilNs);
+    inbox.reachable(true);
+  }
+
+  private void disconnect(int nodesOn, int pauseMs, long nowNs) {
+    isConnected = false;
+    node = (node + nodesOn) % nodes.size();
+    pauseUntil(nowNs + pauseMs * MS);
+  }
+
+  private void pauseUntil(long untilNs) {
+    download = null;
+    resumeNs = untilNs;
+  }
+}
