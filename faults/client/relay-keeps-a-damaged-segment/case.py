@@ -39,7 +39,10 @@ def link(port, flips):
 
 
 def spoilt_starts(port, flips):
-    """Of four starts, whether each met damage. One that leaves a late relay shows nothing, and is repeated."""
+    """Of four starts, whether each met damage. One that leaves a late relay shows nothing, and is repeated.
+
+    With flips they count from the first that meets one, as a start may read that very segment past a lagging relay.
+    """
     relay = f"127.0.0.1:{port + 1}"
     r.spawn(f"relay{port}", "relay", "--listen", relay, "--cache", link(port, flips))
     if not until(lambda: "ready" in r.log(f"relay{port}"), 30):
@@ -54,10 +57,11 @@ def spoilt_starts(port, flips):
             broken(said)
         print("  " + said.replace("\n", "; "))
         if not any(late in said for late in ("slow", "in time", "timed out")):
-            spoilt.append("as the relay" in said)
+            if spoilt or not flips or "as the relay" in said:
+                spoilt.append("as the relay" in said)
         if len(spoilt) == 4:
             return spoilt
-    return broken("the relay is always late")
+    return broken("the relay is always late, or no start has met the damage")
 
 
 print("expected: one damaged download costs no more than the first start its relay")
@@ -65,7 +69,5 @@ print("control, with no damage:")
 if any(spoilt_starts(NODE + 1, 0)):
     broken("the control failed")
 print("got, after one bit was changed once:")
-first, *later = spoilt_starts(NODE + 3, 1)
-if not first:
-    broken("the first start did not meet the damage")
-sys.exit(1 if any(later) else 0)
+spoilt = spoilt_starts(NODE + 3, 1)
+sys.exit(1 if any(spoilt[1:]) else 0)
