@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/client/client-never-returns-to-its-addresses`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

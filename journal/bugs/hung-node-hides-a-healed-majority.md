@@ -10,4 +10,4 @@
 
 **Cost.** About as many requests in such an outage as in any other.
 
-**Test.** `faults/client/hung-node-hides-a-healed-majority`.
+**Test.** `FollowingTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

@@ -10,4 +10,4 @@
 
 **Cost.** None is known. It was not timed.
 
-**Test.** `faults/client/one-address-of-seven-passes-for-the-cache`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

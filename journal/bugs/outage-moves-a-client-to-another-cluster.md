@@ -10,4 +10,4 @@
 
 **Cost.** A cluster that is deployed anew at a minority of the addresses is found after a minute.
 
-**Test.** `faults/client/outage-moves-a-client-to-another-cluster`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

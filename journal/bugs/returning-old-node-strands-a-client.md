@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/client/returning-old-node-strands-a-client`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

@@ -10,4 +10,4 @@
 
 **Cost.** Each answer is longer by the roster.
 
-**Test.** `faults/client/reused-address-serves-another-cluster`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

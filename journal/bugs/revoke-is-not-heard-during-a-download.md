@@ -10,4 +10,4 @@
 
 **Cost.** A thread, a connection and a request a second during such a download. Through a relay it starts only between two segments.
 
-**Test.** `faults/client/revoke-is-not-heard-during-a-download`.
+**Test.** `FollowingTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

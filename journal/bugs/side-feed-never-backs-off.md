@@ -10,4 +10,4 @@
 
 **Cost.** After an outage it resumes only once the follower has read a whole answer.
 
-**Test.** `faults/cluster/side-feed-never-backs-off`.
+**Test.** `FollowingTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

@@ -10,4 +10,4 @@
 
 **Cost.** If most addresses hang, the first answer counts after 3 s.
 
-**Test.** `faults/client/stale-addresses-stop-reads-and-saves`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

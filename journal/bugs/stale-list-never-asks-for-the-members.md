@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `faults/client/stale-list-never-asks-for-the-members`.
+**Test.** `BearingsTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).

@@ -141,6 +141,78 @@ class BearingsTest {
   }
 
   @Test
+  void home_outageWhileAnotherClusterHasARemovedMembersAddress_stays() {
+    Roster founders = deploy(OWN, 1, 2, 3);
+    give(host(1), host(2), host(3));
+    reached();
+    install(OWN, founders.with(name(4), 1).without(name(3)));
+    deploy(OTHER, 3, 5, 6);
+    reached();
+    stop(1, 2, 4);
+    nowNs += Allegiance.GONE_NS / 2;
+    assertThat(reached()).isEmpty();
+    down.clear();
+
+    assertThat(reached()).containsExactlyInAnyOrder(name(1), name(2), name(4));
+  }
+
+  @Test
+  void home_anotherClusterAtARemovedMembersAddressAnswersFirst_isNotThatOne() {
+    install(OWN, deploy(OWN, 1, 2, 3).with(name(4), 1).without(name(3)));
+    deploy(OTHER, 3, 5, 6);
+    give("n1", "n2", "n3");
+
+    assertThat(call(bearings.toCall().get(2))).isEmpty();
+    assertThat(reached()).containsExactlyInAnyOrder(name(1), name(2), name(4));
+  }
+
+  @Test
+  void home_replacedNodeReturnsInAnOutage_keepsTheLaterMembers() {
+    Roster founders = deploy(OWN, 1, 2, 3);
+    give("n1", "n2", "n3");
+    Roster grown = founders.with(name(4), 1).with(name(5), 2).with(name(6), 3);
+    install(OWN, grown);
+    reached();
+    install(OWN, grown.without(name(1)).without(name(2)).without(name(3)));
+    stop(1, 2, 3);
+    reached();
+    stop(4, 5, 6);
+    down.remove(host(1));
+    nodes.put(host(1), new Sender(OWN, founders, name(1), false));
+    reached();
+    down.clear();
+    stop(1, 2, 3);
+
+    assertThat(reached()).containsExactlyInAnyOrder(name(4), name(5), name(6));
+  }
+
+  @Test
+  void toCall_learnedNamesStopResolving_isTheGivenAddresses() {
+    install(OWN, deploy(OWN, 1, 2, 3).with(name(4), 1).without(name(4)));
+    give(host(1), host(2), host(3));
+    reached();
+    names.clear();
+
+    assertThat(reached()).containsExactlyInAnyOrder(name(1), name(2), name(3));
+  }
+
+  @Test
+  void toCall_listIsAsLongAsTheClusterButStale_findsTheOtherMembers() {
+    deploy(OWN, 1, 4, 5);
+    give("n1", "n2", "n3");
+
+    assertThat(reached()).containsExactlyInAnyOrder(name(1), name(4), name(5));
+  }
+
+  @Test
+  void home_allMembersAmongMoreDeadAddresses_isFound() {
+    deploy(OWN, 1, 2, 3);
+    give("n1", "n2", "n3", "n4", "n5", "n6", "n7");
+
+    assertThat(reached()).containsExactlyInAnyOrder(name(1), name(2), name(3));
+  }
+
+  @Test
   void bearings_randomAddressesNamesAndFaults_keepToTheClusterAndFindEachMember() {
     for (int seed = 0; seed < 1_000; seed++) {
       random = new Random(seed);
