@@ -70,6 +70,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A seeder's memory](a-seeders-memory.md)
 - [JDK 21 by default](jdk-21-by-default.md)
 - [One plan for the seeder, and an heir's time](one-plan.md)
+- [Where a seeder's time goes](a-seeders-time.md)
 - [Why a seeder that was stopped early gave a bad start](a-stopped-seeder.md)
 - [Starts that meet a half-made pack](half-made-packs.md)
 - [Receivers by calling context](receivers-by-context.md)

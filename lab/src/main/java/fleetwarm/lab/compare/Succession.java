@@ -158,6 +158,7 @@ final class Succession {
       TimeUnit.NANOSECONDS.sleep(
           startNs + (bySecond.size() + 1) * 1_000_000_000L - System.nanoTime());
       bySecond.add(cache.entries() - before);
+      seeders.forEach(Instance::noteThreads);
     } while (!isOver(seeders) && bySecond.size() < options.mostSeconds);
     String done = (isOver(seeders) ? "" : ">") + bySecond.size();
     for (Instance seeder : seeders) {

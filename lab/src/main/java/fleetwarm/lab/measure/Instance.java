@@ -76,6 +76,11 @@ public final class Instance {
             <= STEADY_COMPILE_SHARE * (all - before.getValue().all());
   }
 
+  /** Call it each second, or a thread that ends takes its CPU time along. */
+  public void noteThreads() {
+    threadTimes.sample();
+  }
+
   /** The CPU time of its compilers so far. */
   public double compilerSeconds() {
     threadTimes.sample();
