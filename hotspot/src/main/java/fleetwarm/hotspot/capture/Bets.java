@@ -86,7 +86,7 @@ final class Bets {
   }
 
   /**
-   * C2 may trust the supertypes of any class that it has looked at, with no instruction that names
+   * C2 may trust the supertypes of any class that it has made a type of, with no instruction that names
    * it. So each is claimed, and so is what the descriptors of the methods mean. No descriptor can
    * name a hidden class or one of ours: C2 relies on those only as a constant's class, behind a
    * check or by a bet, and each of these claims it.
@@ -94,10 +94,7 @@ final class Bets {
   private void claimClasses() throws Refusal {
     for (Compilation.Seen seen : compilation.classes()) {
       Class<?> type = seen.type();
-      while (type.isArray()) {
-        type = type.componentType();
-      }
-      if (!Origins.isOfTheJdk(type) && !type.isHidden() && !OwnCode.has(type)) {
+      if (naming.isTrusted(type) && !Origins.isOfTheJdk(type) && !type.isHidden() && !OwnCode.has(type)) {
         naming.of(type);
       }
     }

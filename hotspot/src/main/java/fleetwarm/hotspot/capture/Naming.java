@@ -38,6 +38,7 @@ final class Naming {
   private final LongMap<VmMethod> withBytecode = new LongMap<>();
   private final LongMap<Name> paths = new LongMap<>();
   private final LongMap<Compilation.Seen> seen = new LongMap<>();
+  private final LongMap<VmClass> trusted = new LongMap<>();
   private final List<Class<?>> named = new ArrayList<>();
   private final Map<String, VmLoader> loaders = new HashMap<>();
 
@@ -46,6 +47,9 @@ final class Naming {
     this.origins = origins;
     for (Compilation.Seen type : compilation.classes()) {
       seen.put(VmClass.addressOf(type.type()), type);
+      if (type.typed()) {
+        trust(vm.classOf(type.type()));
+      }
     }
   }
 
@@ -70,6 +74,15 @@ final class Naming {
   @Nullable Class<?> seenAt(long klass) {
     Compilation.Seen known = seen.get(klass);
     return known == null ? null : known.type();
+  }
+
+  /**
+   * Tells whether C2 may have taken some value to be of a class, with no test in the code. It has
+   * then made a type of the class, or of a subtype in its place. It makes none of a receiver that
+   * only stands in a profile, nor of an interface in a descriptor. See journal/trusted-classes.md.
+   */
+  boolean isTrusted(Class<?> type) {
+    return trusted.get(VmClass.addressOf(type)) != null;
   }
 
   /** The classes that have been named, without arrays. It grows. */
@@ -159,6 +172,16 @@ final class Naming {
       throw new Refusal(Reason.GENERATED, "it needs a class loader that others cannot tell apart");
     }
     return loader.label;
+  }
+
+  private void trust(VmClass type) {
+    long klass = VmClass.addressOf(type.mirror());
+    if (trusted.get(klass) == null) {
+      trusted.put(klass, type);
+      for (VmClass supertype : type.supertypes()) {
+        trust(supertype);
+      }
+    }
   }
 
   private Name ofArray(Class<?> type) throws Refusal {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Claims that names in a class file stand for the same classes in an instance, and that resolving
  * them would succeed there: loaders give them, modules export them, nests admit them, and two
  * loaders agree on them. A class that C2 never looked at needs no claim, as it took that one for
- * not loaded.
+ * not loaded. Nor does one in a descriptor that it has not {@linkplain Naming#isTrusted trusted}.
  */
 final class Resolution {
   private final Naming naming;
@@ -109,7 +109,7 @@ final class Resolution {
 
   private @Nullable Class<?> type(String name, VmLoader loader, boolean asks) throws Refusal {
     Class<?> type = naming.seenAt(loader.bound(name));
-    if (type != null) {
+    if (type != null && (asks || naming.isTrusted(type))) {
       Name named = naming.of(type);
       boolean sure = isTheJdks(name) && (!asks || loader.isBuiltIn());
       if (!sure && !loader.refersTo(type.getClassLoader())) {

@@ -54,8 +54,14 @@ public record Compilation(
   /** A method, and the offsets of the instructions that were parsed. */
   public record Parsed(VmMethod method, BitSet instructions) {}
 
-  /** A class, and whether C2 may have left out the check that it is initialized. */
-  public record Seen(Class<?> type, boolean initialized) {}
+  /**
+   * A class that C2 looked at.
+   *
+   * @param initialized whether C2 may have left out the check that it is initialized
+   * @param typed whether C2 made one of its own types of it. For an array, its elements' class has
+   *     that.
+   */
+  public record Seen(Class<?> type, boolean initialized, boolean typed) {}
 
   /** An object, and what was read from it. */
   public static final class Constant {

@@ -226,6 +226,7 @@ public final class Description {
     public static final int CI_CLASS_STATE = 0x40;
     public static final int CI_CLASS_IS_SHARED = 0x41;
     public static final int CI_CLASS_FIELDS = 0x70;
+    public static final int CI_CLASS_INTERFACES = 0x88;
     public static final int CI_METHOD_HOLDER = 0x28;
     public static final int CI_FIELD_ACCESS = 0x0;
     public static final int CI_FIELD_IS_STABLE = 0x4;

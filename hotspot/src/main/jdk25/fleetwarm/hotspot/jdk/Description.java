@@ -243,6 +243,7 @@ public final class Description {
     public static final int CI_CLASS_STATE = 0x38;
     public static final int CI_CLASS_IS_SHARED = 0x39;
     public static final int CI_CLASS_FIELDS = 0x68;
+    public static final int CI_CLASS_INTERFACES = 0x80;
     public static final int CI_METHOD_HOLDER = 0x28;
     public static final int CI_FIELD_ACCESS = 0x0;
     public static final int CI_FIELD_IS_STABLE = 0x2;
