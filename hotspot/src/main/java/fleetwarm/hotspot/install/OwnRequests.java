@@ -51,7 +51,10 @@ public final class OwnRequests {
     RawAccessors.dropUnearned(p, p.load(method, 0), isOwnThread, thread);
     p.mark(unmapped);
     OwnCode.keepFromC2(p, method, level);
-    Stopgaps.dropProfile(p, method, p.argument(1), level);
+    Label noStopgap = p.label();
+    Stopgaps.dropProfile(p, method, p.argument(1), level, noStopgap);
+    DescriptorClasses.loadIfHot(p, method, thread, isOwnThread);
+    p.mark(noStopgap);
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(Header.TOP_LEVEL), ask);
     p.jumpIfZero(p.call(isOwnThread, thread), ask);
     Label drop = p.label();

@@ -41,9 +41,8 @@ public final class Stopgaps {
     Raw.UNSAFE.setMemory(TABLE, (long) SLOTS * Long.BYTES, (byte) 0);
   }
 
-  /** For a hook on requests to the compilers: changes the level of one for such a method. */
-  static void dropProfile(Procedure p, Word handle, Word bci, Word level) {
-    Label other = p.label();
+  /** For a hook on requests to the compilers: changes the level of one for such a method, and jumps for any other. */
+  static void dropProfile(Procedure p, Word handle, Word bci, Word level, Label other) {
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(WITH_PROFILE), other);
     p.jumpIf(p.withSign(bci), Test.UNEQUAL, Word.of(-1), other); // For a running loop.
     Word method = p.load(handle, 0);
@@ -55,6 +54,5 @@ public final class Stopgaps {
     Word turns = p.load(counters, VmTables.offset("MethodCounters::_backedge_counter"), 4);
     p.jumpIf(p.shift(p.add(calls, turns), -1), Test.NOT_BELOW, Word.of(MOST_WORK), other);
     p.set(level, Word.of(WITH_COUNTS));
-    p.mark(other);
   }
 }

@@ -262,6 +262,8 @@ public class CommonSymbols {
       "_ZN13MethodHandles21add_dependent_nmethodEP7oopDescP7nmethod";
   public static final String METHOD_IS_VALID_METHOD = "_ZN6Method15is_valid_methodEPKS_";
   public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
+  public static final String METHOD_LOAD_SIGNATURE_CLASSES =
+      "_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread";
   public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";
   public static final String MHN_METHODS = "_ZL11MHN_methods";
   public static final String MHN_OBJECT_FIELD_OFFSET = "MHN_objectFieldOffset";
@@ -365,6 +367,8 @@ public class CommonSymbols {
   public static final String THREAD_GET_THREAD_STATUS =
       "_ZN16java_lang_Thread17get_thread_statusEP7oopDesc";
   public static final String THREAD_LOCAL_STORAGE_THREAD = "_ZN18ThreadLocalStorage6threadEv";
+  public static final String THREAD_SHADOW_CLEAR_PENDING_NONASYNC_EXCEPTION =
+      "_ZN12ThreadShadow32clear_pending_nonasync_exceptionEv";
   public static final String THREAD_THREAD_GROUP = "_ZN16java_lang_Thread11threadGroupEP7oopDesc";
   public static final String TYPE_ARY_PTR_BODIES = "_ZN10TypeAryPtr16_array_body_typeE";
   public static final String TYPE_ARY_PTR_BYTES = "_ZN10TypeAryPtr5BYTESE";

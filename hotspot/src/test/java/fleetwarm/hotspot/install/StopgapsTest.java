@@ -20,7 +20,9 @@ final class StopgapsTest {
 
   private static long level() {
     Procedure p = new Procedure();
-    Stopgaps.dropProfile(p, p.argument(0), p.argument(1), p.argument(2));
+    Procedure.Label other = p.label();
+    Stopgaps.dropProfile(p, p.argument(0), p.argument(1), p.argument(2), other);
+    p.mark(other);
     p.give(p.argument(2));
     return p.finish();
   }
