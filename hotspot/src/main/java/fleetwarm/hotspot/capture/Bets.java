@@ -92,6 +92,10 @@ final class Bets {
    * check or by a bet, and each of these claims it.
    */
   private void claimClasses() throws Refusal {
+    Class<?> holder = compilation.method().holder.mirror();
+    if (!compilation.method().isStatic() && !holder.isInterface() && !naming.isTrusted(holder)) {
+      throw new Refusal(Reason.UNTRACED, "its record lacks the type of its receiver");
+    }
     for (Compilation.Seen seen : compilation.classes()) {
       Class<?> type = seen.type();
       if (naming.isTrusted(type) && !Origins.isOfTheJdk(type) && !type.isHidden() && !OwnCode.has(type)) {

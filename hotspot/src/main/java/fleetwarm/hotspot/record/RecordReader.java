@@ -82,7 +82,6 @@ final class RecordReader {
             && Raw.word(trace + Trace.REFERENCE_COUNT) <= Trace.MAX_REFERENCES;
     if (whole) {
       readMetadata();
-      requireTypedReceiver(method);
       readSteps();
       readObjects();
     }
@@ -142,21 +141,6 @@ final class RecordReader {
   /** Each type of C2's has all its class's interfaces, which the view lists when first asked. */
   private static boolean isTyped(long view) {
     return Raw.word(view + Unpublished.CI_CLASS_INTERFACES) != 0;
-  }
-
-  /**
-   * Shows that {@link #isTyped} reads the right word. A receiver has the type of its method's class,
-   * or of that one's only concrete subclass.
-   */
-  private void requireTypedReceiver(VmMethod method) {
-    Class<?> holder = method.holder.mirror();
-    boolean isTyped = method.isStatic() || holder.isInterface();
-    for (Seen seen : classes) {
-      isTyped = isTyped || (seen.typed() && holder.isAssignableFrom(seen.type()));
-    }
-    if (!isTyped) {
-      throw new UnsupportedJvm("its compiler's record does not tell which classes it trusts");
-    }
   }
 
   /** All compiles share one view of a well-known class, whose state goes on changing. */
