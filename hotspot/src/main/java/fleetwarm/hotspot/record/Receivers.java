@@ -18,7 +18,7 @@ import fleetwarm.hotspot.vm.VmFlags;
 
 /**
  * The hook through which C2 sees the receivers of a call or a cast: the most frequent first, and
- * without the rare ones and our own, which count as "others". Each class that C2 has seen is
+ * without the rare ones and our own, which count as "others". Each class that C2 has used is
  * claimed, so a rare one would keep the code out of an instance until that has met it too.
  *
  * <p>Such a record is a header, the count of others, and rows of a class and its count.
