@@ -86,9 +86,9 @@ final class Bets {
   }
 
   /**
-   * C2 may trust the supertypes of any class that it has made a type of, with no instruction that names
-   * it. So each is claimed, and so is what the descriptors of the methods mean. No descriptor can
-   * name a hidden class or one of ours: C2 relies on those only as a constant's class, behind a
+   * C2 may trust the supertypes of any class that it has made a type of, with no instruction that
+   * names it. So each is claimed, and so is what the descriptors of the methods mean. No descriptor
+   * can name a hidden class or one of ours: C2 relies on those only as a constant's class, behind a
    * check or by a bet, and each of these claims it.
    */
   private void claimClasses() throws Refusal {
@@ -98,7 +98,10 @@ final class Bets {
     }
     for (Compilation.Seen seen : compilation.classes()) {
       Class<?> type = seen.type();
-      if (naming.isTrusted(type) && !Origins.isOfTheJdk(type) && !type.isHidden() && !OwnCode.has(type)) {
+      if (naming.isTrusted(type)
+          && !Origins.isOfTheJdk(type)
+          && !type.isHidden()
+          && !OwnCode.has(type)) {
         naming.of(type);
       }
     }

@@ -41,7 +41,10 @@ public final class Stopgaps {
     Raw.UNSAFE.setMemory(TABLE, (long) SLOTS * Long.BYTES, (byte) 0);
   }
 
-  /** For a hook on requests to the compilers: changes the level of one for such a method, and jumps for any other. */
+  /**
+   * For a hook on requests to the compilers: changes the level of one for such a method, and jumps
+   * for any other.
+   */
   static void dropProfile(Procedure p, Word handle, Word bci, Word level, Label other) {
     p.jumpIf(p.low(level, 4), Test.UNEQUAL, Word.of(WITH_PROFILE), other);
     p.jumpIf(p.withSign(bci), Test.UNEQUAL, Word.of(-1), other); // For a running loop.
