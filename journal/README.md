@@ -81,6 +81,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Shared code beside archives of classes](across-archives.md)
 - [What is left of the agent's time in a start](what-is-left-of-the-agent.md)
 - [Why code runs without its entry](why-code-runs-without-its-entry.md)
+- [Claiming only the classes that C2 has trusted](trusted-classes.md)
 
 ## Claims and sharing
 
