@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.memory;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.vm.VmCompilers;
@@ -15,7 +16,7 @@ public final class Leftovers {
 
   private static final long LEAST_PAUSE_NS = 500_000_000;
 
-  /** Other threads' calls of the C library may wait meanwhile, for one part in so many. */
+  /** It takes one part in so many of a core. Other calls of the C library may wait meanwhile. */
   private static final int SHARE = 100;
 
   private long compiledNs;
@@ -28,10 +29,10 @@ public final class Leftovers {
 
   /** Returns it to the system. */
   public void giveBack() {
-    long startNs = System.nanoTime();
+    long cpuNs = CpuTime.ofThreadNs(); // By the clock, a busy seeder would seldom get here.
     compiledNs = VmCompilers.timeNs();
     Native.call(Libjvm.symbol(Unexported.CHUNK_POOL_CLEANER_TASK), 0, 0, 0);
     Native.call(Libjvm.symbol(Unexported.OS_TRIM_NATIVE_HEAP), 0, 0, 0);
-    dueNs = startNs + Math.max(LEAST_PAUSE_NS, SHARE * (System.nanoTime() - startNs));
+    dueNs = System.nanoTime() + Math.max(LEAST_PAUSE_NS, SHARE * (CpuTime.ofThreadNs() - cpuNs));
   }
 }
