@@ -72,3 +72,25 @@ These ran before the order was mended, and may come out otherwise with it. The p
 
 A run that crossed cores with collectors did not end in time, so this is not settled. One part is known. At an age of 40 to 65 s the agent still took 5 to 7 ms a second by the clock, for a trickle of installs.
 That was 2% of an instance that had a third of a core.
+
+## Bounding the first minute
+
+Each JVM had one core of a machine that ran 14 or 21 of them at once, and got 1,000 requests a second from its first answer on. Each was timed from when it was due, and the answers were compared with plain `java`'s. The cells are the p99 of the first minute in seconds, in three runs. [A patch](patches/variants-of-profiling.patch) has the variants.
+
+| | Payments | Catalog | Entries saved at 85 s: payments; catalog |
+| --- | --- | --- | --- |
+| Plain `java` | 15, 13, 10 | 25, 21, 20 | |
+| A seeder without [the loop over the rows](a-seeders-memory.md#the-account) | 39, 33, 30 | 39, 38, 36 | 3,030; 1,820 |
+| **With it** | 32, 29, 27 | 35, 31, 34 | 3,070; 2,020 |
+| A share of the calls: each method profiles only its first 5,000 | 37, 37, 33 | 29, 28, 28 | 2,820; 1,860 |
+| Giving way: the wait ends early while the cores are full | 39, 36, 35 | 39, 29, 31 | 1,680; 1,910 |
+| Giving way: C2 gets work only a third of the time | 19, 16, 18 | 26, 27, 26 | 2,010; 1,080 |
+| A quarter of the traffic | 2.9, 2.5, 1.8 | 6.4, 5.2, 3.1 | 3,360; 3,100 |
+
+The entries are medians. An earlier set of runs had only one thread for C2. There the seeder had 16 to 26 s on payments against plain `java`'s 8 to 12, and 14 to 18 s on catalog against 9 to 13. With no wait at all it had 23 to 40 s on payments, and without contexts 15 to 19.
+
+We expected the wait to be the cause, but shortening it makes the latency worse. After it, C2 and the reader take over half of the core, and 18 s of C2's work had not yet made payments keep up, where 15 s do in plain `java`. So the latency is bought only with seeding time. Resting C2 comes near the gate of 1.5, and makes a third to a half fewer entries, so it was not kept.
+
+Less traffic is the one way that costs nothing: the seeder then had a far lower p99 than a plain JVM with the whole traffic, and as many entries or more. So an instance offers a load balancer a weight of 25% until its hot code is there. A service with little traffic will wait longer for its profiles.
+
+**Not built:** dividing the profiling among seeders. It needs merged profiles, and could only shorten the wait. The variants' steady speed was not measured.

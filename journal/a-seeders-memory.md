@@ -49,3 +49,36 @@ Options that were not built:
 **Cost.** A tight pod seeds at least 10 s later, and misses code that only its boot runs. A job that ends sooner does not seed there without `--seed`. An instance that does not seed still had 6 to 21 MiB more than plain `java`, which can be over 5% of such a pod.
 
 **What stays.** A pod that starts with 384 MiB of room, or that grows again after a quiet spell, can still be killed for what its seeding left. A program that ran `javac` 40 times and then filled its heap peaked at 460 and 462 under plain `java`. As a seeder that stopped, it reached 494 and 488, past limits of 484 and 486. With 10 runs of `javac` it fitted. That margin is too thin for a steady case, so there is none.
+
+## The account
+
+A script ran each service on one core of a busy machine, with the serial collector, `-Xms16m -Xmx384m`, small pages and native memory tracking. It sent requests at a fixed rate, and compared the answers with plain `java`'s. Figures are MiB of anonymous memory, from single runs.
+
+| Extra over plain `java`, before | Payments | Catalog | Shop | What was done |
+| --- | --- | --- | --- | --- |
+| The heap | 35 to 112 | 42, and later 341 | 1 | Two changes below |
+| Metaspace, mostly profiles | 17 | 28 | 39 | Nothing |
+| The code cache | 17 | 23 | 27 | A loop over the rows |
+| The C library's memory in use | 37 | 29 | 25 | Freed arenas go back |
+| Its free lists, in plain `java` itself | 49 | 71 | 77 | The same |
+
+**Freed arenas.** C2's largest compile takes 40 to 58 MiB in plain `java` too, and the C library keeps that for good. A seeder now returns it twice a second, which took 41 MiB off payments at 60 s. Paced by the clock, that hardly ran beside shop's eight busy threads, so it goes by processor time. Plain `java` can have this gain too: with `-XX:TrimNativeHeapInterval=500` payments peaked at 150.
+
+**A loop over the rows.** C1 unrolls the search for a receiver's row, at 440 bytes for each call and cast with eight rows. `RowLoops` has it emit 61. At 60 s that took the code cache from 31 to 22 MiB on payments, and from 52 to 33 on shop.
+
+**A cubic analysis.** Catalog once went from 376 to 640 MiB in 2 s. We suspected the writing of profiles, and were wrong: thread dumps showed `secrets/Flow` in a class's initializer. The table for a switch on an enum has that shape, with a handler for each constant, and one of 300 constants allocated 2.4 GB. Variables that are never loaded now keep no sources, and the jump has not come back.
+
+**Old garbage.** The serial collector of JDK 25 enlarges the old generation up to its limit before it collects it, and entries and class files live just long enough to get there. A seeder now collects a small heap that has grown, for 1% of the time at most. Payments' heap ended at 48 MiB in place of 167. Each such pause took 80 to 290 ms.
+
+**The last compiles.** A stopped seeder at rest was within 10 MiB of plain `java` in the case with the late heap, but one compile then took 25 more. It now has C2 give up a compile when the room runs out, and inline little while room is tight. At first that also hit innocent small compiles, which then never get C2's code, so a compile must have been seen twice. HotSpot's `MemLimit` was not tried, as it is fixed at the start.
+
+| Peak | Plain `java` | Before | Now | Of plain |
+| --- | --- | --- | --- | --- |
+| Payments | 180 | 272, unfinished | 200 | 111% |
+| Catalog | 255 | 355, unfinished | 341, 351 | 134, 138% |
+| Shop, unfinished | 365, 367 | 440 at 245 s | 427 by then, and 481 by 500 s | 132% |
+| Payments with G1 and two processors | 218 | Not run | 346 | 159% |
+
+The column "Now" also has a seeder's extra threads for C2, each of which keeps an arena of the C library's.
+
+**What stands in the way.** On catalog: 29 MiB of profiles, 34 of heap for 10 more of live data, and 16 of code. On shop, the C library holds 73 MiB beyond what is in use. G1's run was not taken apart. Profiles cannot be freed, as frames and code point into them. Fewer rows, or no profile for a first call, would trade the fleet's code. An instance that does not seed was not looked at.

@@ -8,4 +8,6 @@
 
 **What was tried.** A reserve at which a seeder stops, and holding a tight pod's bid until it has stopped growing. Demanding room for the whole heap would leave ordinary pods cold.
 
+Later, [giving memory back and giving up compiles](../a-seeders-memory.md#the-account) brought the peak to 465 to 473 MiB in seven of eight runs. One run on one core still reached 502. The profiles stay, and they grow with the service, so the case stays open.
+
 **Test.** `faults/seeding/stopped-seeder-outgrows-a-late-heap`, an expected failure.
