@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request to every address at once, under one deadline. It belongs to one thread. */
 public final class Broadcast {
-  private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Call> events = new LinkedBlockingQueue<>();
   private final List<Call> calls = new ArrayList<>();
   private final long allowedMs;
   private long deadlineNs;
@@ -46,24 +46,16 @@ public final class Broadcast {
   }
 
   /** The next call that was answered or failed; null once none is left or the time is up. */
-  public Call.@Nullable Event next() throws InterruptedException {
+  public @Nullable Call next() throws InterruptedException {
     return nextWithin(Integer.MAX_VALUE);
   }
 
   /** The same, and null also after so long. */
-  Call.@Nullable Event nextWithin(int ms) throws InterruptedException {
+  @Nullable Call nextWithin(int ms) throws InterruptedException {
     long endNs = Clock.earlier(deadlineNs, Clock.after(ms));
-    while (unfinished > 0) {
-      Call.Event event = events.poll(Clock.msUntil(endNs), TimeUnit.MILLISECONDS);
-      if (event == null) {
-        return null;
-      }
-      if (event.kind() != Call.Kind.SILENT) {
-        unfinished--;
-        return event;
-      }
-    }
-    return null;
+    Call ended = isOver() ? null : events.poll(Clock.msUntil(endNs), TimeUnit.MILLISECONDS);
+    unfinished -= ended == null ? 0 : 1;
+    return ended;
   }
 
   boolean isOver() {

@@ -1,5 +1,6 @@
 package fleetwarm.client;
 
+import fleetwarm.client.Exchange.Stage;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Heartbeat;
@@ -17,8 +18,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to one address, with one deadline. It runs on its link's thread and tells its owner
- * what happens through a queue. Any thread may abort it.
+ * One request to one address, with one deadline. It runs on its link's thread and puts itself
+ * in its owner's queue when it ends, or falls silent in a race. Any thread may abort it.
  *
  * <p>Silence is judged by the socket's own timeout and not by the owner's clock. An answer that
  * lies in the kernel's buffer while this process waits for a core is therefore no silence. Nor does
@@ -27,15 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Call implements Runnable {
   private static final String TOO_OLD =
       "it runs 0.5 or an earlier release; upgrade it to 0.6 first";
-
-  /** A call posts any number of {@code SILENT} events, then exactly one of the others. */
-  public enum Kind {
-    SILENT,
-    ANSWERED,
-    FAILED
-  }
-
-  public record Event(Call call, Kind kind) {}
 
   /** The patience of a call that is in no race, and so reads even a large answer by itself. */
   static final int UNRACED = Integer.MAX_VALUE;
@@ -47,7 +39,7 @@ public final class Call implements Runnable {
   final Request request;
 
   private final int silenceMs;
-  private final Queue<Event> events;
+  private final Queue<Call> events;
   private final List<String> tried = new ArrayList<>();
   private volatile long deadlineNs;
   private volatile long readyNs = System.nanoTime();
@@ -55,7 +47,7 @@ public final class Call implements Runnable {
   private volatile boolean lookingUp;
   private volatile boolean sealing;
   private volatile boolean finished;
-  private volatile @Nullable Kind told;
+  private volatile Stage stage = Stage.WAITING;
   private volatile String problem = "no answer in time";
   private @Nullable Socket socket;
   private boolean aborted;
@@ -70,7 +62,7 @@ public final class Call implements Runnable {
   private volatile @Nullable Sender sender;
 
   /** A call that reports silence after {@code silenceMs}, and keeps waiting. */
-  Call(Link link, Request request, long deadlineNs, int silenceMs, Queue<Event> events) {
+  Call(Link link, Request request, long deadlineNs, int silenceMs, Queue<Call> events) {
     this.link = link;
     this.request = request;
     this.deadlineNs = deadlineNs;
@@ -119,11 +111,11 @@ public final class Call implements Runnable {
       excuseSince(readyNs);
     }
     queued = false;
-    Kind outcome = Kind.FAILED;
+    Stage outcome = Stage.FAILED;
     try {
       exchangeWithAnyTarget();
       link.network.markAnswered();
-      outcome = Kind.ANSWERED;
+      outcome = Stage.ANSWERED;
     } catch (IOException | MalformedException | SealException e) {
       fail(e);
     } catch (RuntimeException | Error e) {
@@ -135,41 +127,39 @@ public final class Call implements Runnable {
     }
   }
 
-  private void end(Kind outcome) {
+  private void end(Stage outcome) {
     finished = true;
     tell(outcome);
   }
 
-  void tell(Kind kind) {
-    told = kind;
-    events.add(new Event(this, kind));
+  void tell(Stage next) {
+    stage = next;
+    if (next != Stage.SILENT || silenceMs != UNRACED) {
+      events.add(this);
+    }
   }
 
-  /** Its latest event, even if that was lost to a full heap. */
-  @Nullable Kind told() {
-    return told;
+  /** It is up to date even if a full heap has kept the call out of the queue. */
+  Stage stage() {
+    return !finished && (lookingUp || queued) ? Stage.BLOCKED : stage;
   }
 
-  /** After {@link Kind#ANSWERED}, false means that a large answer is left to its owner. */
-  boolean hasAnswer() {
-    return answer != null;
+  /** Null unless it has succeeded, and while a large answer is left to the owner of a race. */
+  public @Nullable Answer answer() {
+    return stage == Stage.ANSWERED ? answer : null;
   }
 
-  public Answer answer() {
-    return Objects.requireNonNull(answer);
-  }
-
-  /** After {@link Kind#ANSWERED}: whether the node has no room to keep this client. */
+  /** After {@link Stage#ANSWERED}: whether the node has no room to keep this client. */
   boolean isNodeFull() {
     return Objects.requireNonNull(connection).isNodeFull();
   }
 
-  /** After {@link Kind#ANSWERED}: what is lacking of the response. */
+  /** After {@link Stage#ANSWERED}: what is lacking of the response. */
   long bodyLeft() {
     return frames == null ? 0 : frames.bodyLeft();
   }
 
-  /** The rest of the response. After {@link Kind#ANSWERED} it belongs to the owner's thread. */
+  /** The rest of the response. After {@link Stage#ANSWERED} it belongs to the owner's thread. */
   Frames frames() {
     return Objects.requireNonNull(frames);
   }
@@ -259,7 +249,7 @@ public final class Call implements Runnable {
   /** Ends a call that will never run. */
   void drop() {
     abort();
-    end(Kind.FAILED);
+    end(Stage.FAILED);
   }
 
   /** Why there is no useful answer, in words for the user. */
@@ -270,11 +260,6 @@ public final class Call implements Runnable {
   /** A node that has opened a request says 400 only to one that it cannot read. */
   public static boolean isOfAnEarlierRelease(String problem) {
     return problem.endsWith("HTTP status 400");
-  }
-
-  /** Whether it waits for something that has no timeout, so that its owner must keep the time. */
-  boolean stalled() {
-    return lookingUp || queued;
   }
 
   boolean sealing() {
@@ -380,7 +365,7 @@ public final class Call implements Runnable {
     if (kept != null) {
       try {
         if (connection == null && !send(kept)) {
-          tell(Kind.SILENT);
+          tell(Stage.SILENT);
         }
         kept.awaitResponse(deadlineNs);
         return kept;
@@ -390,7 +375,7 @@ public final class Call implements Runnable {
     }
     Connection fresh = connect();
     if (!send(fresh)) {
-      tell(Kind.SILENT);
+      tell(Stage.SILENT);
       fresh.awaitResponse(deadlineNs); // A few bytes of a large answer must not win the race.
     }
     return fresh;
@@ -415,7 +400,7 @@ public final class Call implements Runnable {
       if (silenceMs >= CONNECT_MS) {
         throw silence;
       }
-      tell(Kind.SILENT);
+      tell(Stage.SILENT);
       return connect(own(Sockets.current().tcp()), link.target, connectMs());
     }
   }

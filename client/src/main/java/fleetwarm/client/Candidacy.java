@@ -179,8 +179,8 @@ public final class Candidacy implements Runnable, AutoCloseable {
   private static void askAll(Bid bid, List<Link> links, long deadlineNs, List<Casting> answers)
       throws InterruptedException {
     Broadcast broadcast = new Broadcast(links, bid, deadlineNs);
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Casting answer) {
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      if (call.answer() instanceof Casting answer) {
         answers.add(answer);
         if (answer.verdict() == Casting.Verdict.CHOSEN) {
           return;

@@ -109,10 +109,9 @@ public final class Courier {
     Broadcast broadcast = new Broadcast(links.all(), report, patience.begin());
     List<Member> heard = new ArrayList<>();
     long highest = 0;
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED
-          && event.call().answer() instanceof Answer.Acknowledged ack) {
-        diagnosis.heard(event.call().link, ack);
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      if (call.answer() instanceof Answer.Acknowledged ack) {
+        diagnosis.heard(call.link, ack);
         highest = Math.max(highest, ack.epoch());
         if (completesAMajority(ack.member(), heard)) {
           epoch = highest;
@@ -139,11 +138,11 @@ public final class Courier {
     StatusPages pages = new StatusPages(request);
     List<Member> heard = new ArrayList<>();
     List<NodeStatus> statuses = new ArrayList<>();
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      NodeStatus status = pages.hear(event, broadcast);
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      NodeStatus status = pages.hear(call, broadcast);
       if (status != null
           && (status.ready() || !onlyReady)
-          && directory.objectionTo(requireNonNull(event.call().sender())).isEmpty()) {
+          && directory.objectionTo(requireNonNull(call.sender())).isEmpty()) {
         statuses.add(status);
         if (completesAMajority(status.member(), heard)) {
           return statuses;
@@ -237,16 +236,15 @@ public final class Courier {
     int inReach = links.size();
     whyCutOff = "";
     while (attempt.state() == PublishAttempt.State.PENDING) {
-      Call.Event event = broadcast.next();
-      if (event == null) {
+      Call call = broadcast.next();
+      if (call == null) {
         break;
       }
-      Call call = event.call();
-      if ((event.kind() == Call.Kind.FAILED || call.answer() instanceof Answer.Refused)
+      if ((call.answer() == null || call.answer() instanceof Answer.Refused)
           && --willing < bearings.majority()) {
         broadcast.endWithin(HOPELESS_MS);
       }
-      if (event.kind() == Call.Kind.FAILED) {
+      if (call.answer() == null) {
         attempt.failed();
         whyCutOff = --inReach < bearings.majority() ? call.problem() : "";
         continue;

@@ -48,9 +48,6 @@ public final class Estate implements Runnable, AutoCloseable {
   private boolean hasThread;
   private boolean closed;
 
-  /** Nodes of earlier releases refuse the request, and would put profiles into every pack. */
-  private boolean nodesKeepProfiles;
-
   /** Its thread calls {@code config}. */
   public Estate(Callable<CacheClient.Config> config) {
     source = config;
@@ -135,9 +132,9 @@ public final class Estate implements Runnable, AutoCloseable {
               : parcelOf(Chunk.of(opened.sealer().seal(0, CONTEXT, profiles.bytes())), config);
       Backoff backoff = new Backoff();
       for (int tries = 0; tries < TRIES && isOpenWith(opened); tries++) {
-        nodesKeepProfiles = nodesKeepProfiles || fetch(config, fetcher, opened.sealer());
-        if (nodesKeepProfiles
-            && (parcel == null || courier.deliver(parcel) != Courier.Outcome.FAILED)) {
+        if (parcel == null
+            ? fetch(config, fetcher, opened.sealer())
+            : courier.deliver(parcel) != Courier.Outcome.FAILED) {
           return;
         }
         Threads.sleep(backoff.nextMs());

@@ -66,7 +66,7 @@ public final class Inquiry {
       return false;
     }
     for (Call call : broadcast.calls()) {
-      if (!call.finished() || !call.hasAnswer()) {
+      if (call.answer() == null) {
         bearings.wasSilent(call.link.place, sinceNs);
         problems.add(call.problem());
       }

@@ -27,8 +27,8 @@ public final class MeasurementSender {
     Request request = new Request.Measure(config.fingerprint(), measurement);
     Broadcast broadcast = new Broadcast(links.all(), request, Clock.after(PATIENCE_MS));
     int lead = 0;
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Advice advice) {
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      if (call.answer() instanceof Advice advice) {
         lead += advice.handsOver() ? 1 : -1;
       }
     }

@@ -20,17 +20,12 @@ final class SocketExchange extends Exchange {
     if (stage.compareTo(Stage.ANSWERED) >= 0) {
       return;
     }
-    Call.Kind told = call.told();
+    stage = call.stage();
     heldNs = call.heldNs();
     problem = call.problem();
-    if (told == Call.Kind.ANSWERED) {
-      stage = Stage.ANSWERED;
+    if (stage == Stage.ANSWERED) {
       isNodeFull = call.isNodeFull();
       noteProgress();
-    } else if (told == Call.Kind.FAILED) {
-      stage = Stage.FAILED;
-    } else {
-      stage = call.stalled() ? Stage.BLOCKED : told == null ? Stage.WAITING : Stage.SILENT;
     }
   }
 
@@ -80,7 +75,7 @@ final class SocketExchange extends Exchange {
   }
 
   private void noteProgress() {
-    head = call.hasAnswer() ? call.answer() : null;
+    head = call.answer();
     bodyLeft = call.bodyLeft();
     frameLeft = bodyLeft == 0 ? 0 : call.frames().frameLeft();
   }

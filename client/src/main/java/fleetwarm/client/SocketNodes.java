@@ -20,7 +20,7 @@ final class SocketNodes implements Nodes {
   final List<Link> links;
 
   private final Network network;
-  private final BlockingQueue<Call.Event> events;
+  private final BlockingQueue<Call> events;
   private final @Nullable SocketExchange[] latest;
   private @Nullable SocketExchange winner;
   private @Nullable SocketExchange unsentPoll;
@@ -31,7 +31,7 @@ final class SocketNodes implements Nodes {
     this(links, new LinkedBlockingQueue<>());
   }
 
-  private SocketNodes(List<Link> links, BlockingQueue<Call.Event> events) {
+  private SocketNodes(List<Link> links, BlockingQueue<Call> events) {
     this.links = links;
     this.events = events;
     network = links.get(0).network;
@@ -91,7 +91,7 @@ final class SocketNodes implements Nodes {
       call.run();
     } else {
       poll.isHeld = Heartbeat.mostFor(call.request) > 0 && call.isSent();
-      call.tell(Call.Kind.SILENT);
+      call.tell(Exchange.Stage.SILENT);
       call.link.submit(call);
     }
   }

@@ -22,10 +22,9 @@ public final class StatusPages {
     this.wanted = wanted;
   }
 
-  /** Returns the status that the event completes. Otherwise it may ask for the next page. */
-  public @Nullable NodeStatus hear(Call.Event event, Broadcast broadcast) {
-    Call call = event.call();
-    if (event.kind() == Call.Kind.ANSWERED && call.answer() instanceof NodeStatus told) {
+  /** Returns the status that the call completes. Otherwise it may ask for the next page. */
+  public @Nullable NodeStatus hear(Call call, Broadcast broadcast) {
+    if (call.answer() instanceof NodeStatus told) {
       if (call.request instanceof Request.StatusPage) {
         add(call, told, broadcast);
       } else if (told.isCut()) {

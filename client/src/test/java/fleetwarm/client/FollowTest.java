@@ -341,7 +341,7 @@ class FollowTest extends Fixture {
     HangingResolver resolver = new HangingResolver();
     List<Address> addresses = List.of(new Address("hangs.invalid", 1));
     Network network = new Network(addresses, key, Approach.ANY, resolver, new Meters(), 100);
-    var events = new LinkedBlockingQueue<Call.Event>();
+    var events = new LinkedBlockingQueue<Call>();
     Link first = network.newLinks().get(0);
     first.submit(new Call(first, Request.Members.ask(), Clock.after(50), 100, events));
     eventually(() -> resolver.hanging.get() == 1);

@@ -219,13 +219,13 @@ public final class CacheAdmin implements AutoCloseable {
       throws InterruptedException {
     List<NodeStatus> heard = new ArrayList<>();
     boolean isEnough = false;
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      NodeStatus told = pages.hear(event, broadcast);
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      NodeStatus told = pages.hear(call, broadcast);
       if (told != null) {
         heard.add(told);
         if (hurries
             && !isEnough
-            && objectionTo(event.call()).isEmpty()
+            && objectionTo(call).isEmpty()
             && completesAConfirmedMajority(told, heard)) {
           isEnough = true;
           broadcast.endWithin(STRAGGLER_MS);
@@ -255,9 +255,9 @@ public final class CacheAdmin implements AutoCloseable {
       throws InterruptedException {
     Broadcast broadcast = new Broadcast(linksTo(asked), request, Clock.after(timeoutMs));
     List<T> answers = new ArrayList<>();
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && wanted.isInstance(event.call().answer())) {
-        answers.add(wanted.cast(event.call().answer()));
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      if (wanted.isInstance(call.answer())) {
+        answers.add(wanted.cast(call.answer()));
       }
     }
     return answers;
@@ -274,11 +274,10 @@ public final class CacheAdmin implements AutoCloseable {
     Broadcast broadcast = new Broadcast(linksTo(asked), request, Clock.after(timeoutMs));
     List<Call> silent = new ArrayList<>(broadcast.calls());
     List<Confirmations> answers = new ArrayList<>();
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED
-          && event.call().answer() instanceof Confirmations told) {
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      if (call.answer() instanceof Confirmations told) {
         answers.add(told);
-        silent.remove(event.call());
+        silent.remove(call);
         if (answers.stream().map(Confirmations::member).distinct().count()
             >= told.member().majority()) {
           broadcast.endWithin(COUNT_STRAGGLER_MS);

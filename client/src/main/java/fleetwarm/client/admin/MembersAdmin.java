@@ -288,11 +288,11 @@ public final class MembersAdmin {
             behind,
             new Request.Members(
                 Move.REHEARSE, now.cluster(), now.roster().generation(), run, next));
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      String name = nameOf(event.call());
-      if (event.kind() != Call.Kind.ANSWERED) {
-        problems.put(name, event.call().problem());
-      } else if (event.call().answer() instanceof Seating told && told.isCaughtUp()) {
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      String name = nameOf(call);
+      if (call.answer() == null) {
+        problems.put(name, call.problem());
+      } else if (call.answer() instanceof Seating told && told.isCaughtUp()) {
         behind.remove(name);
       }
     }
@@ -309,12 +309,12 @@ public final class MembersAdmin {
       hasProposed |= attempt.hasProposed();
       Broadcast broadcast = send(now.roster().names(), request);
       while (attempt.state() == ChangeAttempt.State.PENDING && request.equals(attempt.request())) {
-        Call.Event event = broadcast.next();
-        if (event == null) {
+        Call call = broadcast.next();
+        if (call == null) {
           pause("a majority to agree (" + network.meters.problem + ")");
           break;
-        } else if (event.kind() == Call.Kind.ANSWERED) {
-          attempt.answered(request, event.call().answer());
+        } else if (call.answer() != null) {
+          attempt.answered(request, call.answer());
         }
       }
     }
@@ -411,9 +411,9 @@ public final class MembersAdmin {
     List<String> names =
         Stream.concat(roster.names().stream(), others.stream()).distinct().toList();
     Broadcast broadcast = send(names, Request.Members.ask());
-    for (Call.Event event = broadcast.next(); event != null; event = broadcast.next()) {
-      if (event.kind() == Call.Kind.ANSWERED && event.call().answer() instanceof Seating told) {
-        answers.put(nameOf(event.call()), told);
+    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
+      if (call.answer() instanceof Seating told) {
+        answers.put(nameOf(call), told);
         if (told.cluster() == last.cluster() && told.roster().generation() > roster.generation()) {
           return call(new RollCall(last.cluster(), told.roster(), Map.of()), others);
         }

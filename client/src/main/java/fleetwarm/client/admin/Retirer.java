@@ -92,17 +92,16 @@ final class Retirer {
     Broadcast broadcast = new Broadcast(links.all(), request, deadlineNs);
     List<Call> others = new ArrayList<>(broadcast.calls());
     while (isAt(attempt, request.step())) {
-      Call.Event event = broadcast.next();
-      if (event == null) {
+      Call call = broadcast.next();
+      if (call == null) {
         problem =
             others.isEmpty()
                 ? whyAllAnswersFallShort(request.step())
                 : others.stream().map(Call::problem).collect(Collectors.joining("; "));
         return;
       }
-      if (event.kind() == Call.Kind.ANSWERED
-          && event.call().answer() instanceof Answer.Retiring told) {
-        others.remove(event.call());
+      if (call.answer() instanceof Answer.Retiring told) {
+        others.remove(call);
         attempt.answered(request.step(), told);
       }
     }
