@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * Knows whether the code that was saved for this client is still in the cache. A retire drops it,
  * and a cluster that was deployed anew never had it. Any thread may call it, but only the publisher
- * passes it entries or a courier.
+ * passes it entries or a sender.
  */
 final class Audit {
   /** A caller may poll {@code save}, so an answer lasts this long, and is renewed meanwhile. */
@@ -81,9 +81,9 @@ final class Audit {
   }
 
   /** Asks the nodes, and returns whether a majority has the code. */
-  boolean check(Courier courier) throws InterruptedException {
+  boolean check(MajoritySender sender) throws InterruptedException {
     long beganNs = System.nanoTime();
-    boolean passes = witnesses.areStillSaved(courier);
+    boolean passes = witnesses.areStillSaved(sender);
     synchronized (this) {
       if (passes && isAsked()) {
         dueNs = Clock.after(FRESH_MS / 2);

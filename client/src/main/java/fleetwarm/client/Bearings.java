@@ -26,7 +26,7 @@ public final class Bearings {
   private static final String SEVERAL = "the cache's addresses lead to several clusters";
 
   private final Places places;
-  private final Allegiance allegiance;
+  private final HomeRule homeRule;
   private final boolean isFixed;
   private volatile List<Place> toCall;
   private Doubt doubt = Doubt.NONE;
@@ -43,7 +43,7 @@ public final class Bearings {
   Bearings(List<Address> addresses, boolean isFixed) {
     this.isFixed = isFixed;
     places = new Places(List.copyOf(addresses));
-    allegiance = new Allegiance(places);
+    homeRule = new HomeRule(places);
     toCall = places.asGiven();
   }
 
@@ -52,25 +52,25 @@ public final class Bearings {
     return toCall;
   }
 
-  /** See {@link Allegiance#home}. */
+  /** See {@link HomeRule#home}. */
   public synchronized @Nullable Sender home() {
-    return allegiance.home();
+    return homeRule.home();
   }
 
   /** How many nodes it takes to save, or 0 if that is not known. */
   synchronized int majority() {
-    Sender home = allegiance.home();
+    Sender home = homeRule.home();
     return home == null ? 0 : home.roster().majority();
   }
 
   synchronized void heard(Place place, Sender sender, long nowNs) {
-    Sender before = allegiance.home();
+    Sender before = homeRule.home();
     boolean isNews = place.hasFailed || !isAlike(place.heard, sender);
     place.heard = sender;
     place.heardNs = nowNs;
     place.hasFailed = false;
-    allegiance.heard(sender, nowNs);
-    Sender home = allegiance.home();
+    homeRule.heard(sender, nowNs);
+    Sender home = homeRule.home();
     boolean hasChanged = home != null && !isAlike(before, home);
     if (isNews || hasChanged) {
       update();
@@ -83,7 +83,7 @@ public final class Bearings {
         seek(Doubt.URGENT);
       }
     } else if (sender.cluster() != 0 && (home == null || !sender.isOfTheClusterOf(home))) {
-      boolean mayDecide = home == null ? isNews : allegiance.successor(nowNs) != null;
+      boolean mayDecide = home == null ? isNews : homeRule.successor(nowNs) != null;
       raise(mayDecide ? Doubt.URGENT : Doubt.SOME);
     }
     notifyAll();
@@ -92,7 +92,7 @@ public final class Bearings {
   synchronized void failed(Place place) {
     if (!place.hasFailed) {
       place.hasFailed = true;
-      places.reconsider(place.address, allegiance.home());
+      places.reconsider(place.address, homeRule.home());
       update();
     }
   }
@@ -107,7 +107,7 @@ public final class Bearings {
   /** Takes a lookup. Returns whether the name has turned out to stand for several places. */
   synchronized boolean resolved(Place place, List<String> literals) {
     if (place.host != null || literals.size() > 1) {
-      places.resolved(place.address, literals, allegiance.home());
+      places.resolved(place.address, literals, homeRule.home());
       update();
     }
     return places.isSplit(place);
@@ -137,7 +137,7 @@ public final class Bearings {
   }
 
   private boolean leavesOutAPlace() {
-    return !toCall.containsAll(places.all(ways() == null ? null : allegiance.home()));
+    return !toCall.containsAll(places.all(ways() == null ? null : homeRule.home()));
   }
 
   synchronized Doubt doubt() {
@@ -194,7 +194,7 @@ public final class Bearings {
 
   /** Whether all members have answered since then, or else a majority. */
   synchronized boolean hasHeard(boolean all, long sinceNs) {
-    Sender home = allegiance.home();
+    Sender home = homeRule.home();
     if (home == null) {
       return false;
     }
@@ -207,7 +207,7 @@ public final class Bearings {
    * new.
    */
   synchronized boolean endInquiry(long nowNs) {
-    boolean isNew = allegiance.conclude(nowNs);
+    boolean isNew = homeRule.conclude(nowNs);
     update();
     notifyAll();
     return isNew;
@@ -215,14 +215,14 @@ public final class Bearings {
 
   /** Where to call a node by its own name, member or not. There must be a home. */
   public synchronized Place placeOf(String name) {
-    Sender home = Objects.requireNonNull(allegiance.home());
+    Sender home = Objects.requireNonNull(homeRule.home());
     Place best = new Ways(places, home).bestOf(name);
     return best != null ? best : places.likeliest(name, home);
   }
 
   /** Why that node's answers do not count, or the empty string if they do. */
   public synchronized String objectionTo(Sender sender) {
-    Sender home = allegiance.home();
+    Sender home = homeRule.home();
     if (sender.cluster() == 0 || (home != null && sender.isOfTheClusterOf(home))) {
       return "";
     }
@@ -235,7 +235,7 @@ public final class Bearings {
   /** Why there is no home though a cluster has answered, or the empty string. */
   public synchronized String whyHomeless() {
     for (Place place : places.given()) {
-      if (allegiance.home() == null && place.heard != null && place.heard.cluster() != 0) {
+      if (homeRule.home() == null && place.heard != null && place.heard.cluster() != 0) {
         return elsewhere(place.heard).isEmpty()
             ? ("only a cluster of " + place.heard.roster().size() + " answers at the cache's ")
                 + (places.given().size() + " addresses")
@@ -252,11 +252,11 @@ public final class Bearings {
 
   /** With {@code isNamed}, the user has shown in another way that the home is meant. */
   public synchronized String ambiguity(boolean isNamed) {
-    Sender home = allegiance.home();
+    Sender home = homeRule.home();
     String why = whyHomeless();
     if (home != null && !elsewhere(home).isEmpty()) {
       why = SEVERAL + ", to another one at " + String.join(",", elsewhere(home));
-    } else if (home != null && !isNamed && !allegiance.isMeant(home)) {
+    } else if (home != null && !isNamed && !homeRule.isMeant(home)) {
       why = "most of the cache's addresses do not answer, and may be another cluster's";
     }
     return why.isEmpty() ? "" : why + "; name only one cluster's members in --cache";
@@ -273,7 +273,7 @@ public final class Bearings {
   }
 
   private void update() {
-    Sender home = allegiance.home();
+    Sender home = homeRule.home();
     if (home != null) {
       places.assignTo(home);
     }
@@ -282,7 +282,7 @@ public final class Bearings {
     if (!latest.equals(toCall)) {
       toCall = latest;
     }
-    if (home != null && allegiance.isProvisional()) {
+    if (home != null && homeRule.isProvisional()) {
       raise(Doubt.SOME);
     } else if (ways != null && !ways.lacking().isEmpty() && leavesOutAPlace()) {
       seek(Doubt.SOME);
@@ -293,7 +293,7 @@ public final class Bearings {
    * None if only the given places are called. A lone node's name often holds on its own host alone.
    */
   private @Nullable Ways ways() {
-    Sender home = allegiance.home();
+    Sender home = homeRule.home();
     return isFixed || home == null || home.roster().size() == 1 ? null : new Ways(places, home);
   }
 

@@ -97,7 +97,7 @@ public final class CacheClient implements AutoCloseable {
   /** The JVM logs each thread that it fails to start, so tries are few. */
   private static final int THREAD_RETRY_MS = 1_000;
 
-  private final Desk desk;
+  private final SharedState shared;
   private final Resolver resolver;
   private final CountDownLatch configured = new CountDownLatch(1);
   private volatile @Nullable Session session;
@@ -110,17 +110,17 @@ public final class CacheClient implements AutoCloseable {
   private boolean closed;
 
   CacheClient(Receiver receiver, Resolver resolver, long budgetBytes) {
-    this(new Desk(receiver, budgetBytes), resolver);
+    this(new SharedState(receiver, budgetBytes), resolver);
   }
 
-  CacheClient(Desk desk, Resolver resolver) {
-    this.desk = desk;
+  CacheClient(SharedState shared, Resolver resolver) {
+    this.shared = shared;
     this.resolver = resolver;
   }
 
   /** Starts to fetch, and returns at once. */
   public static CacheClient start(Config config, Receiver receiver) {
-    return new CacheClient(receiver, new Resolver(), Desk.standardBudget()).follow(config);
+    return new CacheClient(receiver, new Resolver(), SharedState.standardBudget()).follow(config);
   }
 
   /**
@@ -128,14 +128,15 @@ public final class CacheClient implements AutoCloseable {
    * hash the build. If that throws, it calls {@link Receiver#unavailable}.
    */
   public static CacheClient start(Callable<Config> config, Receiver receiver) {
-    CacheClient client = new CacheClient(receiver, new Resolver(), Desk.standardBudget());
+    CacheClient client = new CacheClient(receiver, new Resolver(), SharedState.standardBudget());
     client.startFollower(client.new Starter(config));
     return client;
   }
 
   /** A client that only publishes, such as a tool that seeds the cache. */
   public static CacheClient startWithoutReceiving(Config config) {
-    CacheClient client = new CacheClient(entries -> {}, new Resolver(), Desk.standardBudget());
+    CacheClient client =
+        new CacheClient(entries -> {}, new Resolver(), SharedState.standardBudget());
     client.open(config);
     return client;
   }
@@ -155,7 +156,7 @@ public final class CacheClient implements AutoCloseable {
       startThreads();
     }
     if (lacksThreads) {
-      desk.inbox.warn(
+      shared.inbox.warn(
           "no thread for the cache, so code is compiled here for now. Raise the limit on threads.");
     }
   }
@@ -173,7 +174,7 @@ public final class CacheClient implements AutoCloseable {
       lacksThreads = false;
     } catch (OutOfMemoryError noThread) {
       threadRetryNs = Clock.after(THREAD_RETRY_MS);
-      desk.meters.problem = String.valueOf(noThread.getMessage());
+      shared.meters.problem = String.valueOf(noThread.getMessage());
       lacksThreads = true;
     }
   }
@@ -190,15 +191,15 @@ public final class CacheClient implements AutoCloseable {
   }
 
   private void giveUp(Throwable cause) {
-    desk.meters.problem = cause.getMessage() == null ? cause.toString() : cause.getMessage();
-    desk.inbox.unavailable(desk.meters.problem);
+    shared.meters.problem = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    shared.inbox.unavailable(shared.meters.problem);
     shut();
     configured.countDown();
   }
 
   /** The claims and parts of every entry that this client delivers. */
   public Catalog catalog() {
-    return desk.catalog;
+    return shared.catalog;
   }
 
   /** False once the key is known to be a reader's, with which every publish is refused. */
@@ -216,16 +217,16 @@ public final class CacheClient implements AutoCloseable {
   public Publication publish(String routine, long hotness, byte[] code, List<List<byte[]>> parts) {
     retryThreads();
     Publication publication =
-        new Publication(desk.outbox, routine, hotness, new Given(code, parts), System.nanoTime());
-    publication.replaces = desk.borrowed.of(routine);
+        new Publication(shared.outbox, routine, hotness, new Given(code, parts), System.nanoTime());
+    publication.replaces = shared.borrowed.of(routine);
     Session open = session;
     try {
       if (open != null) {
         publication.encode(open.config);
       }
-      desk.outbox.add(publication);
+      shared.outbox.add(publication);
     } catch (MalformedException pastALimit) {
-      desk.outbox.refuse(publication, "" + pastALimit.getMessage());
+      shared.outbox.refuse(publication, "" + pastALimit.getMessage());
     }
     return publication;
   }
@@ -237,9 +238,10 @@ public final class CacheClient implements AutoCloseable {
   public Publication publish(
       String routine, long hotness, Publication.Content content, long notBeforeNs) {
     retryThreads();
-    Publication publication = new Publication(desk.outbox, routine, hotness, content, notBeforeNs);
-    publication.replaces = desk.borrowed.of(routine);
-    desk.outbox.add(publication);
+    Publication publication =
+        new Publication(shared.outbox, routine, hotness, content, notBeforeNs);
+    publication.replaces = shared.borrowed.of(routine);
+    shared.outbox.add(publication);
     return publication;
   }
 
@@ -257,17 +259,17 @@ public final class CacheClient implements AutoCloseable {
    * note wait until a majority has it, or a later publish of the routine.
    */
   public void relyOn(String routine, long variant) {
-    desk.borrowed.add(routine, variant);
+    shared.borrowed.add(routine, variant);
   }
 
   /** How many entries that were {@link #relyOn relied on} a majority has been shown to have. */
   public long confirmed() {
-    return desk.borrowed.settled();
+    return shared.borrowed.settled();
   }
 
   /** Lets a {@link Received#variant} that the caller has dropped be delivered again. */
   public void forget(long variant) {
-    desk.inbox.forget(variant);
+    shared.inbox.forget(variant);
   }
 
   /** Tells the cache whether an entry could be used here. It ranks variants by a sample of this. */
@@ -277,7 +279,7 @@ public final class CacheClient implements AutoCloseable {
 
   /** Does the same for a {@link Received#variant}. */
   public void report(long variant, boolean installed) {
-    desk.reports.sample(variant, installed);
+    shared.reports.sample(variant, installed);
   }
 
   /**
@@ -286,7 +288,7 @@ public final class CacheClient implements AutoCloseable {
    */
   public void reportSeeded(double share) {
     retryThreads();
-    desk.warmth.seeded(share);
+    shared.warmth.seeded(share);
   }
 
   /**
@@ -296,16 +298,16 @@ public final class CacheClient implements AutoCloseable {
    */
   public void reportRun(Run.State state, String detail) {
     retryThreads();
-    desk.announcer.advance(state, detail);
+    shared.announcer.advance(state, detail);
     if (state == Run.State.SEEDED) {
-      desk.outbox.release();
+      shared.outbox.release();
     }
-    desk.outbox.wake();
+    shared.outbox.wake();
   }
 
   /** Whether an operator has run {@code vouch} for this seeder. */
   public boolean isVouchedFor() {
-    return desk.announcer.isVouchedFor();
+    return shared.announcer.isVouchedFor();
   }
 
   /**
@@ -315,7 +317,7 @@ public final class CacheClient implements AutoCloseable {
    */
   public boolean startOverIfRetired() {
     watchesEpoch = true;
-    return desk.audit.startOverIfRetired();
+    return shared.audit.startOverIfRetired();
   }
 
   /**
@@ -328,7 +330,7 @@ public final class CacheClient implements AutoCloseable {
 
   /** Has {@code status} count this instance as warm. Until it says, its seeded share decides. */
   public void reportWarm() {
-    desk.warmth.tell(Census.WARM);
+    shared.warmth.tell(Census.WARM);
   }
 
   /**
@@ -337,22 +339,22 @@ public final class CacheClient implements AutoCloseable {
    */
   public void reportCold(String reason) {
     retryThreads();
-    desk.warmth.tell(reason);
+    shared.warmth.tell(reason);
   }
 
   /** Tells {@code revoke} that this instance runs none of the code that it has received. */
   public void reportRevoked() {
-    desk.warmth.noteDrop();
+    shared.warmth.noteDrop();
   }
 
   /** By which the nodes know this client, or 0 if it has asked none. */
   public long id() {
     Session open = session;
-    return open == null ? desk.formerId : open.network.id;
+    return open == null ? shared.formerId : open.network.id;
   }
 
   public Counters counters() {
-    return desk.meters.snapshot();
+    return shared.meters.snapshot();
   }
 
   /**
@@ -364,7 +366,7 @@ public final class CacheClient implements AutoCloseable {
    */
   public String save(long timeoutMs) throws InterruptedException {
     long deadlineNs = Clock.after(timeoutMs);
-    desk.outbox.release();
+    shared.outbox.release();
     for (retryThreads(); lacksThreads && Clock.msUntil(deadlineNs) > 0; retryThreads()) {
       Thread.sleep(SAVE_CHECK_MS);
     }
@@ -377,8 +379,8 @@ public final class CacheClient implements AutoCloseable {
     }
     String lacking = awaitSaved(deadlineNs);
     // Read last: a publish leaves the queue when it is lost, too.
-    String losses = desk.outbox.losses();
-    losses = losses.isEmpty() ? desk.audit.losses() : losses;
+    String losses = shared.outbox.losses();
+    losses = losses.isEmpty() ? shared.audit.losses() : losses;
     lacking = lacking.isEmpty() || losses.isEmpty() ? lacking + losses : losses + "; " + lacking;
     saveFailed = !lacking.isEmpty();
     String problem = counters().problem();
@@ -386,32 +388,32 @@ public final class CacheClient implements AutoCloseable {
   }
 
   private String awaitSaved(long deadlineNs) throws InterruptedException {
-    desk.borrowed.countSaver(1);
+    shared.borrowed.countSaver(1);
     try {
-      desk.outbox.wake();
+      shared.outbox.wake();
       long calledNs = System.nanoTime();
       while (true) {
-        boolean isLastLook = Clock.msUntil(deadlineNs) == 0 || desk.outbox.isShut();
+        boolean isLastLook = Clock.msUntil(deadlineNs) == 0 || shared.outbox.isShut();
         String lacking = unconfirmed(calledNs, isLastLook);
         if (lacking.isEmpty() || isLastLook) {
           return lacking;
         }
         Thread.sleep(SAVE_CHECK_MS);
         retryThreads();
-        desk.outbox.release();
+        shared.outbox.release();
       }
     } finally {
-      desk.borrowed.countSaver(-1);
+      shared.borrowed.countSaver(-1);
     }
   }
 
   private String unconfirmed(long calledNs, boolean isLastLook) {
     String lacking = lacking(true);
-    boolean isExcused = savesOnlyToExit && watchesEpoch && desk.meters.away;
-    if (!lacking.isEmpty() || isExcused || desk.audit.hasPassed(calledNs, isLastLook)) {
+    boolean isExcused = savesOnlyToExit && watchesEpoch && shared.meters.away;
+    if (!lacking.isEmpty() || isExcused || shared.audit.hasPassed(calledNs, isLastLook)) {
       return lacking;
     }
-    desk.outbox.wake();
+    shared.outbox.wake();
     return "no majority has confirmed that it still has the code";
   }
 
@@ -425,13 +427,13 @@ public final class CacheClient implements AutoCloseable {
   }
 
   void close(long allowanceNs) {
-    long startNs = desk.meters.nowNs();
+    long startNs = shared.meters.nowNs();
     // A thread that was told to end is just the one that closes. A later interrupt ends the wait.
     boolean isInterrupted = Thread.interrupted();
-    desk.inbox.close();
-    desk.outbox.release();
+    shared.inbox.close();
+    shared.outbox.release();
     try {
-      if (desk.outbox.size() > 0 && !lacksThreads) {
+      if (shared.outbox.size() > 0 && !lacksThreads) {
         var unused = configured.await(CONFIG_MS, TimeUnit.MILLISECONDS);
       }
       Session open = session;
@@ -453,29 +455,29 @@ public final class CacheClient implements AutoCloseable {
 
   /** Somebody may be waiting for a build that has a name, but not for a run that only reads. */
   private void warnIfUnsaved(Config config) {
-    boolean seeds = desk.announcer.hasRun() || desk.outbox.size() + desk.borrowed.size() > 0;
+    boolean seeds = shared.announcer.hasRun() || shared.outbox.size() + shared.borrowed.size() > 0;
     String lacking = config.name().isEmpty() || saveFailed || !seeds ? "" : lacking(false);
     if (!lacking.isEmpty() && mayPublish()) {
-      desk.inbox.warn("this run may not have seeded '" + config.name() + "': " + lacking);
+      shared.inbox.warn("this run may not have seeded '" + config.name() + "': " + lacking);
     }
   }
 
   private String lacking(boolean isSaving) {
     Counters now = counters();
-    String pending = desk.outbox.pending();
-    int borrowed = desk.borrowed.size();
+    String pending = shared.outbox.pending();
+    int borrowed = shared.borrowed.size();
     if (!pending.isEmpty()) {
       return pending;
-    } else if (borrowed > 0 && (isSaving || desk.announcer.owesFinalNote())) {
+    } else if (borrowed > 0 && (isSaving || shared.announcer.owesFinalNote())) {
       return borrowed + " received entries are in use that no majority is known to have";
-    } else if (desk.announcer.hasNews()) {
+    } else if (shared.announcer.hasNews()) {
       return "the build's name, traits or notes for await are not saved";
     }
     return now.bootNs() == 0 && now.saved() == 0 ? "the cache has not answered" : "";
   }
 
   private synchronized Session open(Config config) {
-    Session opened = new Session(config, desk, resolver);
+    Session opened = new Session(config, shared, resolver);
     session = opened;
     if (closed) {
       shut();
@@ -489,7 +491,7 @@ public final class CacheClient implements AutoCloseable {
   /** Closes every socket too: the JVM's exit waits 300 ms for a thread that is reading one. */
   private synchronized void shut() {
     closed = true;
-    desk.outbox.shut(State.ABANDONED);
+    shared.outbox.shut(State.ABANDONED);
     Session open = session;
     if (open != null) {
       open.follower.close();

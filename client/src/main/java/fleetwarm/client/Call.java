@@ -18,8 +18,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to one address, with one deadline. It runs on its link's thread and puts itself
- * in its owner's queue when it ends, or falls silent in a race. Any thread may abort it.
+ * One request to one address, with one deadline. It runs on its link's thread and puts itself in
+ * its owner's queue when it ends, or falls silent in a race. Any thread may abort it.
  *
  * <p>Silence is judged by the socket's own timeout and not by the owner's clock. An answer that
  * lies in the kernel's buffer while this process waits for a core is therefore no silence. Nor does

@@ -16,12 +16,12 @@ public final class Comparison implements Runnable {
 
   private final CacheClient.Config config;
   private final Links links;
-  private final Desk desk;
+  private final SharedState shared;
 
-  Comparison(CacheClient.Config config, Network network, Desk desk) {
+  Comparison(CacheClient.Config config, Network network, SharedState shared) {
     this.config = config;
     this.links = Links.shuffled(network);
-    this.desk = desk;
+    this.shared = shared;
   }
 
   @Override
@@ -32,7 +32,7 @@ public final class Comparison implements Runnable {
         Threads.sleep(backoff.nextMs());
       }
     } catch (RuntimeException | Error e) {
-      desk.inbox.failed("finding the nearest build", e);
+      shared.inbox.failed("finding the nearest build", e);
     } finally {
       links.close();
     }
@@ -52,10 +52,10 @@ public final class Comparison implements Runnable {
   private void tell(Answer.Nearest nearest) {
     List<String> differing = config.traits().differences(nearest.traits());
     if (!nearest.traits().isEmpty() && !differing.isEmpty()) {
-      desk.warmth.explainUnseeded(
+      shared.warmth.explainUnseeded(
           "no entries; differs from " + nameOf(nearest) + " in " + String.join(", ", differing));
     }
-    desk.inbox.unseeded(inWords(config.traits(), nearest));
+    shared.inbox.unseeded(inWords(config.traits(), nearest));
   }
 
   public static String inWords(Traits ours, Answer.Nearest nearest) {

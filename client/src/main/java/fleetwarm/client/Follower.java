@@ -9,7 +9,7 @@ final class Follower implements Runnable {
 
   private final CacheClient.Config config;
   private final Network network;
-  private final Desk desk;
+  private final SharedState shared;
   private final Links links;
   private final Following following;
   private final @Nullable RelayReader relay;
@@ -17,15 +17,15 @@ final class Follower implements Runnable {
   private boolean hasBooted;
   private volatile boolean closed;
 
-  Follower(CacheClient.Config config, Network network, Desk desk) {
+  Follower(CacheClient.Config config, Network network, SharedState shared) {
     this.config = config;
     this.network = network;
-    this.desk = desk;
+    this.shared = shared;
     links = Links.shuffled(network);
     nodes = new SocketNodes(links.all());
-    following = new Following(config, desk, nodes, Chance.RANDOM, System.nanoTime());
+    following = new Following(config, shared, nodes, Chance.RANDOM, System.nanoTime());
     Address relayAt = config.approach().relay();
-    relay = relayAt == null ? null : new RelayReader(relayAt, network, desk.inbox);
+    relay = relayAt == null ? null : new RelayReader(relayAt, network, shared.inbox);
   }
 
   void close() {
@@ -56,8 +56,8 @@ final class Follower implements Runnable {
       long wakeNs = following.step(System.nanoTime());
       if (!hasBooted && network.meters.bootNs != 0) {
         hasBooted = true;
-        if (desk.warmth.isUnseeded() && config.traits().hasParts()) {
-          Threads.start("comparison", new Comparison(config, network, desk));
+        if (shared.warmth.isUnseeded() && config.traits().hasParts()) {
+          Threads.start("comparison", new Comparison(config, network, shared));
         }
       }
       nodes.work(wakeNs, relay);
@@ -65,7 +65,7 @@ final class Follower implements Runnable {
       // Only closing the client ends this thread.
     } catch (RuntimeException | Error e) {
       following.recover(System.nanoTime());
-      desk.inbox.failed("following the cache", e);
+      shared.inbox.failed("following the cache", e);
       Threads.sleep(FULL_HEAP_MS);
     }
   }

@@ -54,7 +54,7 @@ public final class Following {
   private static final int RETURN_SPREAD_MS = 45_000;
 
   private final CacheClient.Config config;
-  private final Desk desk;
+  private final SharedState shared;
   private final Inbox inbox;
   private final Meters meters;
   private final Random random;
@@ -88,19 +88,19 @@ public final class Following {
   /** One that only receives, for a driver of the caller's own. */
   public Following(
       CacheClient.Config config, Receiver receiver, Nodes nodes, Random random, long nowNs) {
-    this(config, new Desk(receiver, Desk.standardBudget()), nodes, random, nowNs);
+    this(config, new SharedState(receiver, SharedState.standardBudget()), nodes, random, nowNs);
   }
 
-  Following(CacheClient.Config config, Desk desk, Nodes nodes, Random random, long nowNs) {
+  Following(CacheClient.Config config, SharedState shared, Nodes nodes, Random random, long nowNs) {
     this.config = config;
-    this.desk = desk;
+    this.shared = shared;
     this.nodes = nodes;
     this.random = random;
-    inbox = desk.inbox;
-    meters = desk.meters;
-    reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
+    inbox = shared.inbox;
+    meters = shared.meters;
+    reader = new SegmentReader(config.fingerprint(), shared.catalog, shared.feedBudgetBytes());
     backoff = new Backoff(random);
-    side = new SidePolls(config, desk, random, nowNs);
+    side = new SidePolls(config, shared, random, nowNs);
     pace = new Pace(nodes.size(), nowNs);
     resumeNs = nowNs;
   }
@@ -114,7 +114,7 @@ public final class Following {
   public boolean isDue(long nowNs) {
     return download == null
         && (nowNs - resumeNs >= 0
-            || (desk.warmth.isRevoked() && !toldState.equals(desk.warmth.state())));
+            || (shared.warmth.isRevoked() && !toldState.equals(shared.warmth.state())));
   }
 
   /** Makes the next request. A relay may have advised in which order to ask the nodes. */
@@ -124,7 +124,7 @@ public final class Following {
     if (goesBack) {
       order.add(1, order.remove(node)); // If the first is still away, it stays where it is.
     }
-    toldState = desk.warmth.state();
+    toldState = shared.warmth.state();
     askedNs = nowNs;
     long deadlineNs = nowNs + patience.ms() * MS;
     int width = widthAfter(failures);
@@ -144,7 +144,7 @@ public final class Following {
   /** Takes what has come, and returns when it needs its next step at the latest. */
   public long step(long nowNs) {
     long wakeNs = download != null ? advance(download, nowNs) : resumeNs;
-    if (download == null && inbox.isRevoked() && !desk.warmth.isRevoked()) {
+    if (download == null && inbox.isRevoked() && !shared.warmth.isRevoked()) {
       wakeNs = Clock.earlier(wakeNs, nowNs + EMPTY_POLL_MS * MS);
     }
     return side.step(nodes, download, hasCaughtUp, wakeNs, nowNs);
@@ -187,7 +187,7 @@ public final class Following {
 
   /** A start that goes well asks for the members only once it has its pack. */
   boolean wantsTheMembers() {
-    return hasCaughtUp || failures > 0 || desk.warmth.isRevoked();
+    return hasCaughtUp || failures > 0 || shared.warmth.isRevoked();
   }
 
   private boolean isTimeToReturn(long nowNs) {
@@ -245,7 +245,7 @@ public final class Following {
   }
 
   private void hear(Download from, Answer.Segments head) {
-    desk.hear(head);
+    shared.hear(head);
     if (isBooting() && head.crowd() >= HERD) {
       from.expectAHerd();
     }
@@ -255,7 +255,7 @@ public final class Following {
     if (movedForSpeed && segment.previous() == 0 && reader.chain() != 0) {
       from.startedOver();
     }
-    List<Received> entries = reader.read(segment, desk.lends);
+    List<Received> entries = reader.read(segment, shared.lends);
     inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     inbox.deliver(entries);
@@ -268,8 +268,8 @@ public final class Following {
     meters.partial = head.isPartial();
     emptyAnswers = head.nonces().isEmpty() ? emptyAnswers + 1 : 0;
     // Publishers divide their work by the feed, so theirs stays prompt.
-    newsInARow = emptyAnswers > 0 || desk.outbox.wasUsed() ? 0 : newsInARow + 1;
-    desk.reports.oneIn = Math.max(1, head.reportOneIn());
+    newsInARow = emptyAnswers > 0 || shared.outbox.wasUsed() ? 0 : newsInARow + 1;
+    shared.reports.oneIn = Math.max(1, head.reportOneIn());
     movedForSpeed = false;
     int gapMs = Math.max(head.pollGapMs(newsInARow), emptyAnswers > 0 ? EMPTY_POLL_MS : 0);
     stay(justBooted ? nowNs : askedNs + gapMs * MS);
@@ -279,7 +279,7 @@ public final class Following {
     inbox.booted();
     // The others are spread over all nodes.
     int crowd = (int) Math.min(1 + (head.crowd() - 1L) * nodes.size(), Integer.MAX_VALUE);
-    desk.borrowed.crowd(crowd);
+    shared.borrowed.crowd(crowd);
     inbox.crowd(crowd);
     if (isNodeFull && !justBooted) {
       // It stays while news is coming, as a move costs claims that it has had already.

@@ -180,7 +180,7 @@ final class Inbox {
   }
 
   private boolean isNew(long variant) {
-    if (receiver instanceof Keeper) {
+    if (receiver instanceof CopyingReceiver) {
       return true;
     }
     synchronized (seen) {

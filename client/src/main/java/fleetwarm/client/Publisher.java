@@ -35,11 +35,11 @@ final class Publisher extends Thread {
   private final Reports reports;
   private final Announcer announcer;
   private final Borrowed borrowed;
-  private final Courier courier;
+  private final MajoritySender sender;
   private final Audit audit;
   private final Backoff backoff = new Backoff();
   private final Backoff loansBackoff = new Backoff();
-  private @Nullable Guarantor guarantor;
+  private @Nullable Republisher republisher;
   private long retryNs = System.nanoTime();
   private long loansRetryNs = retryNs;
   private int batchLimit = MAX_BATCH;
@@ -47,28 +47,28 @@ final class Publisher extends Thread {
   private volatile boolean encoding;
   private volatile boolean closing;
 
-  Publisher(CacheClient.Config config, Network network, Desk desk) {
+  Publisher(CacheClient.Config config, Network network, SharedState shared) {
     super("fleetwarm-publisher");
     setDaemon(true);
     this.config = config;
     this.network = network;
-    outbox = desk.outbox;
-    inbox = desk.inbox;
-    reports = desk.reports;
-    announcer = desk.announcer;
-    borrowed = desk.borrowed;
-    audit = desk.audit;
-    courier = new Courier(config, network, new Warnings());
+    outbox = shared.outbox;
+    inbox = shared.inbox;
+    reports = shared.reports;
+    announcer = shared.announcer;
+    borrowed = shared.borrowed;
+    audit = shared.audit;
+    sender = new MajoritySender(config, network, new Warnings());
   }
 
   /** Sends what is left, until an attempt fails or the {@link Flush} is over. */
   void flush(long sinceNs, long allowanceNs) throws InterruptedException {
-    Flush flush = new Flush(network, sinceNs, allowanceNs, courier.promptAnswers());
+    Flush flush = new Flush(network, sinceNs, allowanceNs, sender.promptAnswers());
     finishUp();
     while (isAlive()) {
       // First, or a pause of this thread would count as time in which no answer came.
       long nowNs = network.meters.nowNs();
-      if (flush.isOver(encoding || courier.isWorking(), courier.promptAnswers(), nowNs)) {
+      if (flush.isOver(encoding || sender.isWorking(), sender.promptAnswers(), nowNs)) {
         return;
       }
       join(2);
@@ -118,7 +118,7 @@ final class Publisher extends Thread {
         Math.min(Math.min(batchMs, audit.waitMs()), Math.min(announcer.waitMs(), reports.waitMs()));
     if (waitMs > 0 && loansMs > 0) {
       outbox.await(Math.min(Math.min(waitMs, loansMs), IDLE_CHECK_MS));
-      courier.abortOverdue();
+      sender.abortOverdue();
       return;
     }
     if (batchMs == 0) {
@@ -131,7 +131,7 @@ final class Publisher extends Thread {
       sendNotes();
     }
     if (audit.waitMs() == 0) {
-      audit.check(courier);
+      audit.check(sender);
       learnEpoch();
     }
     if (reports.waitMs() == 0) {
@@ -142,8 +142,9 @@ final class Publisher extends Thread {
   /** Returns false if that failed. */
   private boolean settleLoans() throws InterruptedException {
     loansRetryNs = Clock.after(loansBackoff.nextMs());
-    Guarantor known = guarantor;
-    guarantor = known = known != null ? known : new Guarantor(config, network, borrowed, courier);
+    Republisher known = republisher;
+    republisher =
+        known = known != null ? known : new Republisher(config, network, borrowed, sender);
     Parcel parcel = new Parcel();
     long before = borrowed.settled();
     boolean settled = known.settleBatch(parcel);
@@ -160,7 +161,7 @@ final class Publisher extends Thread {
 
   private void finish() throws InterruptedException {
     // To encode a batch for a cache that is still away would only delay the exit.
-    if (network.meters.away && outbox.size() > 0 && !courier.report(List.of())) {
+    if (network.meters.away && outbox.size() > 0 && !sender.report(List.of())) {
       return;
     }
     while (outbox.size() > 0) {
@@ -188,8 +189,8 @@ final class Publisher extends Thread {
     Note traits = announcer.traitsForCode();
     boolean hasTraits = traits != null && parcel.addBesideCode(traits, config);
     long startNs = System.nanoTime();
-    Courier.Outcome outcome = courier.deliver(parcel);
-    if (outcome == Courier.Outcome.SAVED) {
+    MajoritySender.Outcome outcome = sender.deliver(parcel);
+    if (outcome == MajoritySender.Outcome.SAVED) {
       learnEpoch();
       if (traits != null && hasTraits) {
         announcer.saw(traits);
@@ -198,16 +199,16 @@ final class Publisher extends Thread {
       audit.saved(code);
       for (Publication publication : batch) {
         borrowed.drop(publication.replaces);
-        outbox.end(publication, Publication.State.SAVED, courier.epoch());
+        outbox.end(publication, Publication.State.SAVED, sender.epoch());
       }
       backoff.reset();
       batchLimit = Math.min(2 * batchLimit, MAX_BATCH);
       Receipts.note(config.fingerprint(), batch);
       return true;
     }
-    if (outcome == Courier.Outcome.FULL) {
+    if (outcome == MajoritySender.Outcome.FULL) {
       outbox.countRefusal(batch);
-    } else if (outcome == Courier.Outcome.INVALID && batch.size() == 1) {
+    } else if (outcome == MajoritySender.Outcome.INVALID && batch.size() == 1) {
       outbox.refuse(batch.get(0), "the nodes call it invalid");
     } else if (Clock.msSince(startNs) >= STALL_MS) {
       setAsideLarge(batch);
@@ -215,15 +216,15 @@ final class Publisher extends Thread {
       setAsideLarge(batch);
     }
     batchLimit = Math.max(batch.size() / 2, 1);
-    pause(outcome == Courier.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
+    pause(outcome == MajoritySender.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
     return false;
   }
 
   /** Whether something on the way, such as a proxy, passes small requests but not this one. */
   private boolean isTurnedAway(Publication failed) throws InterruptedException {
     long bytes = Publication.bytesOf(failed.chunks());
-    String problem = courier.whyCutOff();
-    if (bytes < LARGE_BYTES || problem.isEmpty() || !courier.report(List.of())) {
+    String problem = sender.whyCutOff();
+    if (bytes < LARGE_BYTES || problem.isEmpty() || !sender.report(List.of())) {
       return false;
     }
     if (!hasToldOfALimit) {
@@ -296,17 +297,17 @@ final class Publisher extends Thread {
   }
 
   private void learnEpoch() {
-    audit.learnEpoch(courier.epoch());
+    audit.learnEpoch(sender.epoch());
   }
 
   private void sendNotes() throws InterruptedException {
     announcer.postpone();
-    if (announcer.lacksEpoch() && !courier.report(List.of())) {
+    if (announcer.lacksEpoch() && !sender.report(List.of())) {
       return;
     }
     learnEpoch();
     if (announcer.lacksTurn()) {
-      List<NodeStatus> statuses = courier.survey();
+      List<NodeStatus> statuses = sender.survey();
       if (statuses.isEmpty()) {
         return;
       }
@@ -323,7 +324,7 @@ final class Publisher extends Thread {
         notes.add(Note.seeded(run.name()));
       }
     }
-    if (!notes.isEmpty() && courier.deliver(notes)) {
+    if (!notes.isEmpty() && sender.deliver(notes)) {
       for (Note note : notes) {
         announcer.saw(note);
       }
@@ -335,7 +336,7 @@ final class Publisher extends Thread {
 
   /** Returns null unless a majority has all the code of this run. */
   private @Nullable Run finalNote(Run run) throws InterruptedException {
-    if (outbox.size() > 0 || borrowed.size() > 0 || !audit.check(courier)) {
+    if (outbox.size() > 0 || borrowed.size() > 0 || !audit.check(sender)) {
       return null;
     } else if (!outbox.losses().isEmpty()) {
       return announcer.lostCode();
@@ -343,14 +344,14 @@ final class Publisher extends Thread {
       return run;
     }
     // It may be the run's last word, so it cannot wait for the feed to tell of a later twin.
-    List<NodeStatus> statuses = courier.survey(/* onlyReady= */ false);
+    List<NodeStatus> statuses = sender.survey(/* onlyReady= */ false);
     return statuses.isEmpty() ? null : new Forerunners(statuses).abreast(run, config.fingerprint());
   }
 
   private void sendReport() throws InterruptedException {
     List<Request.Outcome> outcomes = reports.take();
     if (!outcomes.isEmpty() && network.meters.reachable) {
-      courier.report(outcomes);
+      sender.report(outcomes);
     }
   }
 

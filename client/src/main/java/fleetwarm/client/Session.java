@@ -8,17 +8,17 @@ final class Session {
   final VariantFetcher variants;
   final Follower follower;
 
-  Session(CacheClient.Config config, Desk desk, Resolver resolver) {
+  Session(CacheClient.Config config, SharedState shared, Resolver resolver) {
     this.config = config;
-    network = new Network(config, resolver, desk.meters);
-    network.id = desk.formerId;
-    publisher = new Publisher(config, network, desk);
-    variants = new VariantFetcher(config, network, desk);
-    follower = new Follower(config, network, desk);
+    network = new Network(config, resolver, shared.meters);
+    network.id = shared.formerId;
+    publisher = new Publisher(config, network, shared);
+    variants = new VariantFetcher(config, network, shared);
+    follower = new Follower(config, network, shared);
     if (config.key().mayPublish()) {
-      desk.announcer.start(config);
+      shared.announcer.start(config);
     } else {
-      desk.outbox.shut(Publication.State.REFUSED);
+      shared.outbox.shut(Publication.State.REFUSED);
     }
   }
 }

@@ -37,7 +37,7 @@ final class SidePolls {
   private static final int SLACK_GROWTH = 4;
 
   private final CacheClient.Config config;
-  private final Desk desk;
+  private final SharedState shared;
   private final Meters meters;
   private final Random random;
   private final long startNs;
@@ -67,11 +67,11 @@ final class SidePolls {
   private int node;
   private int failures;
 
-  SidePolls(CacheClient.Config config, Desk desk, Random random, long nowNs) {
+  SidePolls(CacheClient.Config config, SharedState shared, Random random, long nowNs) {
     this.config = config;
-    this.desk = desk;
+    this.shared = shared;
     this.random = random;
-    meters = desk.meters;
+    meters = shared.meters;
     backoff = new Backoff(random);
     startNs = nowNs;
     sinceNs = nowNs;
@@ -82,12 +82,12 @@ final class SidePolls {
     Download reading = main != null && main.hasBegun() ? main : null;
     boolean feeds =
         !hasCaughtUp
-            && !desk.inbox.isRevoked()
+            && !shared.inbox.isRevoked()
             && meters.packBytes.get() + meters.feedBytes.get() > LARGE_PACK_BYTES
             && nowNs - startNs > LARGE_PACK_NS;
     if (feeds && reader == null) {
       close();
-      reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.feedBudgetBytes());
+      reader = new SegmentReader(config.fingerprint(), shared.catalog, shared.feedBudgetBytes());
       dueNs = nowNs;
     } else if (!feeds && (reader != null || !Objects.equals(reading, watched))) {
       close();
@@ -131,7 +131,7 @@ final class SidePolls {
             ? Cursor.lookingBack(0, 0)
             : Cursor.lookingBack(reader.chain(), (nowNs - sinceNs + slackNs) / MS);
     Request request =
-        new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0, desk.warmth.state());
+        new Request.Follow(config.fingerprint(), config.cohort(), cursor, 0, shared.warmth.state());
     Race race =
         new Race(
             nodes,
@@ -155,8 +155,8 @@ final class SidePolls {
     } else if (event == Event.SEGMENT) {
       SegmentReader own = Objects.requireNonNull(reader);
       meters.feedBytes.addAndGet(present.segment().bytes());
-      desk.inbox.deliver(own.read(present.segment()));
-      desk.inbox.leave(own.takeLeft());
+      shared.inbox.deliver(own.read(present.segment()));
+      shared.inbox.leave(own.takeLeft());
     } else {
       end(event, nowNs);
     }
@@ -168,7 +168,7 @@ final class SidePolls {
     if (watched != null && watched.answerNs >= LATE_NS) {
       watched.answerNs = from.answerNs;
     }
-    desk.hear(head);
+    shared.hear(head);
     if (reader == null && !head.nonces().isEmpty()) {
       end(Event.MOVED, nowNs);
     }

@@ -28,11 +28,11 @@ final class VariantFetcher implements Runnable {
   private boolean hasThread;
   private boolean closed;
 
-  VariantFetcher(CacheClient.Config config, Network network, Desk desk) {
+  VariantFetcher(CacheClient.Config config, Network network, SharedState shared) {
     this.config = config;
     this.meters = network.meters;
-    this.inbox = desk.inbox;
-    this.reader = new SegmentReader(config.fingerprint(), desk.catalog, desk.budgetBytes);
+    this.inbox = shared.inbox;
+    this.reader = new SegmentReader(config.fingerprint(), shared.catalog, shared.budgetBytes);
     this.links = Links.shuffled(network);
     this.fetcher = new Fetcher(links, 0);
   }

@@ -28,12 +28,12 @@ final class Witnesses {
   }
 
   /** Publishes them again without their chunks, which only nodes that have those acknowledge. */
-  boolean areStillSaved(Courier courier) throws InterruptedException {
+  boolean areStillSaved(MajoritySender sender) throws InterruptedException {
     Parcel parcel = new Parcel();
     for (Entry entry : sample) {
       parcel.add(entry, List.of());
     }
-    return sample.isEmpty() || courier.deliverOnce(parcel);
+    return sample.isEmpty() || sender.deliverOnce(parcel);
   }
 
   private void thin() {

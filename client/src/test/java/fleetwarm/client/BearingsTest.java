@@ -108,7 +108,7 @@ class BearingsTest {
     assertThat(reached()).hasSize(3);
     deploy(LONE, 1);
     stop(2, 3);
-    nowNs += 10 * Allegiance.GONE_NS;
+    nowNs += 10 * HomeRule.GONE_NS;
 
     assertThat(reached()).isEmpty();
   }
@@ -135,7 +135,7 @@ class BearingsTest {
     stop(2, 3);
     deploy(ANEW, 1, 4, 5);
     assertThat(reached()).isEmpty();
-    nowNs += Allegiance.GONE_NS;
+    nowNs += HomeRule.GONE_NS;
 
     assertThat(reached()).containsExactlyInAnyOrder("n1:7400", "n4:7400", "n5:7400");
   }
@@ -149,7 +149,7 @@ class BearingsTest {
     deploy(OTHER, 3, 5, 6);
     reached();
     stop(1, 2, 4);
-    nowNs += Allegiance.GONE_NS / 2;
+    nowNs += HomeRule.GONE_NS / 2;
     assertThat(reached()).isEmpty();
     down.clear();
 

@@ -462,6 +462,7 @@ class FollowTest extends Fixture {
 
   private CacheClient start(List<Address> addresses, Resolver resolver) {
     CacheClient.Config config = new CacheClient.Config(addresses, key, BUILD, "");
-    return closing(new CacheClient(recorder, resolver, Desk.standardBudget()).follow(config));
+    return closing(
+        new CacheClient(recorder, resolver, SharedState.standardBudget()).follow(config));
   }
 }

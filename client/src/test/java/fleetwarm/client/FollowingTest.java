@@ -95,7 +95,7 @@ class FollowingTest {
     beginSlowDownload(segments);
     cache.isRevoked = true;
 
-    assertThat(cache.msUntil(cache.desk.inbox::isRevoked)).isLessThan(1_100);
+    assertThat(cache.msUntil(cache.shared.inbox::isRevoked)).isLessThan(1_100);
     long sent = sentBytes();
     cache.runFor(5_000);
     assertThat(sentBytes()).isEqualTo(sent);
@@ -105,9 +105,9 @@ class FollowingTest {
   void revocation_codeIsDropped_tellsAtOnceAndThenEverySecond() {
     boot();
     cache.isRevoked = true;
-    cache.msUntil(cache.desk.inbox::isRevoked);
+    cache.msUntil(cache.shared.inbox::isRevoked);
     cache.runFor(100);
-    cache.desk.warmth.noteDrop();
+    cache.shared.warmth.noteDrop();
     cache.requests.clear();
     cache.runFor(2_200);
 
@@ -170,7 +170,7 @@ class FollowingTest {
       assertThat(cache.msUntil(cache::hasTheLatest)).isLessThan(PROMISED_MS);
 
       cache.isRevoked = true;
-      assertThat(cache.msUntil(cache.desk.inbox::isRevoked)).isLessThan(PROMISED_MS);
+      assertThat(cache.msUntil(cache.shared.inbox::isRevoked)).isLessThan(PROMISED_MS);
     }
   }
 

@@ -52,7 +52,7 @@ final class ModelCache {
   final List<Node> nodes;
   final List<Asked> requests = new ArrayList<>();
   final Fixture.Recorder instance = new Fixture.Recorder();
-  final Desk desk = new Desk(instance, Desk.standardBudget());
+  final SharedState shared = new SharedState(instance, SharedState.standardBudget());
   long nowMs;
   int crowd = 1;
   boolean isRevoked;
@@ -96,7 +96,7 @@ final class ModelCache {
   long msUntil(BooleanSupplier condition) {
     if (following == null) {
       var config = new CacheClient.Config(List.of(), KEY, Fixture.BUILD, "");
-      following = new Following(config, desk, new Links(), random, 0);
+      following = new Following(config, shared, new Links(), random, 0);
     }
     long startMs = nowMs;
     for (long wakeNs = 0; !condition.getAsBoolean() && nowMs < startMs + 600_000; nowMs++) {

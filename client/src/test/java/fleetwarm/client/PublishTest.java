@@ -346,7 +346,10 @@ class PublishTest extends Fixture {
           }
         };
     CacheClient client =
-        closing(new CacheClient(new Desk(recorder, Desk.standardBudget(), meters), new Resolver()))
+        closing(
+                new CacheClient(
+                    new SharedState(recorder, SharedState.standardBudget(), meters),
+                    new Resolver()))
             .follow(new CacheClient.Config(addresses(nodes), key, BUILD, "mix"));
     eventually(() -> recorder.booted);
     for (int i = 0; i < 10; i++) {

@@ -117,13 +117,13 @@ class SlowNodesTest extends Fixture {
   @Test
   void requestVariants_nodesDieInALargeAnswer_takesThreeRequests() throws Exception {
     List<Address> addresses = addresses(clusterWhoseFirstTwoAskedDie());
-    Desk desk = new Desk(recorder, Desk.standardBudget());
+    SharedState shared = new SharedState(recorder, SharedState.standardBudget());
     Network network =
-        new Network(addresses, key, Approach.ANY, new Resolver(), desk.meters, PATIENCE_MS);
+        new Network(addresses, key, Approach.ANY, new Resolver(), shared.meters, PATIENCE_MS);
     closing((AutoCloseable) network::close);
     var config = new CacheClient.Config(addresses, key, BUILD, "mix");
 
-    new VariantFetcher(config, network, desk).request("a");
+    new VariantFetcher(config, network, shared).request("a");
 
     eventually(() -> recorder.routines().contains("a"));
     assertThat(slowed).hasValue(3);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.client.CacheClient.Config;
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.protocol.FleetKey;
@@ -142,23 +142,23 @@ class InheritingTest {
 
   private void leave(Config seeder, String profiles) throws Exception {
     try (CacheAdmin admin = admin(seeder.key());
-        Estate estate = new Estate(() -> seeder)) {
+        ProfileStore profileStore = new ProfileStore(() -> seeder)) {
       admin.save(seeder.fingerprint(), new Note(Note.Kind.TRAITS, seeder.traits().text(), 0));
       if (!seeder.name().isEmpty()) {
         admin.save(seeder.fingerprint(), new Note(Note.Kind.NAME, seeder.name(), 1));
       }
-      estate.leave(profiles.getBytes(UTF_8));
-      LocalCluster.await("the profiles to be saved", () -> !estate.isBusy());
+      profileStore.leave(profiles.getBytes(UTF_8));
+      LocalCluster.await("the profiles to be saved", () -> !profileStore.isBusy());
     }
     long savedAtMs = System.currentTimeMillis();
     LocalCluster.await("the next millisecond", () -> System.currentTimeMillis() > savedAtMs);
   }
 
   private static String inheritedBy(Config seeder) throws Exception {
-    try (Estate estate = new Estate(() -> seeder)) {
-      estate.ask();
-      LocalCluster.await("an answer", () -> !estate.isBusy());
-      Estate.Profiles profiles = estate.take();
+    try (ProfileStore profileStore = new ProfileStore(() -> seeder)) {
+      profileStore.ask();
+      LocalCluster.await("an answer", () -> !profileStore.isBusy());
+      ProfileStore.Profiles profiles = profileStore.take();
       return profiles == null
           ? NOTHING
           : new String(profiles.chunk().bytes(), UTF_8)

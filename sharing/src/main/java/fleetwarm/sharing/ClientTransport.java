@@ -1,7 +1,7 @@
 package fleetwarm.sharing;
 
 import fleetwarm.client.CacheClient;
-import fleetwarm.client.Keeper;
+import fleetwarm.client.CopyingReceiver;
 import fleetwarm.client.Publication;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.codec.Memory;
@@ -225,7 +225,7 @@ public final class ClientTransport implements Transport {
     }
   }
 
-  private final class Arrivals implements Keeper {
+  private final class Arrivals implements CopyingReceiver {
     private final Inbox inbox;
     private boolean away;
     private boolean ticking;
@@ -313,7 +313,7 @@ public final class ClientTransport implements Transport {
     @Override
     public void unavailable(String why) {
       inbox.crowd(0);
-      Keeper.super.unavailable(why);
+      CopyingReceiver.super.unavailable(why);
     }
 
     @Override

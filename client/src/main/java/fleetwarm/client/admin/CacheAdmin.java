@@ -10,11 +10,11 @@ import fleetwarm.client.Call;
 import fleetwarm.client.Chance;
 import fleetwarm.client.Clock;
 import fleetwarm.client.Comparison;
-import fleetwarm.client.Courier;
 import fleetwarm.client.Fetcher;
 import fleetwarm.client.Inquiry;
 import fleetwarm.client.Link;
 import fleetwarm.client.Links;
+import fleetwarm.client.MajoritySender;
 import fleetwarm.client.Network;
 import fleetwarm.client.Parcel;
 import fleetwarm.client.Quorum;
@@ -328,10 +328,10 @@ public final class CacheAdmin implements AutoCloseable {
   /** Returns once a majority has stored the note, in whichever epoch the build is. */
   public void save(Hash fingerprint, Note note) throws IOException, InterruptedException {
     CacheClient.Config config = configToChange(fingerprint);
-    Courier courier = new Courier(config, network, warning -> {});
+    MajoritySender sender = new MajoritySender(config, network, warning -> {});
     long deadlineNs = Clock.after(timeoutMs);
     for (Backoff backoff = new Backoff();
-        courier.deliver(Parcel.of(List.of(note), config)) != Courier.Outcome.SAVED;
+        sender.deliver(Parcel.of(List.of(note), config)) != MajoritySender.Outcome.SAVED;
         Thread.sleep(backoff.nextMs())) {
       checkTimeLeft(deadlineNs);
     }
@@ -357,11 +357,12 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Saves that no instance may ever run the build's shared code, whatever its epoch is by now. */
   public void revoke(NodeStatus.Build build) throws IOException, InterruptedException {
-    Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
+    MajoritySender sender =
+        new MajoritySender(configToChange(build.fingerprint()), network, warning -> {});
     long deadlineNs = Clock.after(timeoutMs);
     // A node of an earlier release takes it only in its epoch, and once it has pulled it.
     for (Backoff backoff = new Backoff();
-        !courier.deliver(List.of(Revocation.NOTE), Math.max(build.epoch(), courier.epoch()));
+        !sender.deliver(List.of(Revocation.NOTE), Math.max(build.epoch(), sender.epoch()));
         Thread.sleep(backoff.nextMs())) {
       checkTimeLeft(deadlineNs);
     }
@@ -369,14 +370,15 @@ public final class CacheAdmin implements AutoCloseable {
 
   private void saveInItsEpoch(NodeStatus.Build build, List<Note> notes)
       throws IOException, InterruptedException {
-    Courier courier = new Courier(configToChange(build.fingerprint()), network, warning -> {});
+    MajoritySender sender =
+        new MajoritySender(configToChange(build.fingerprint()), network, warning -> {});
     // Also if it looks done: an earlier try may have reached only a minority.
     for (Note note : notes) {
       long deadlineNs = Clock.after(timeoutMs);
       for (Backoff backoff = new Backoff();
-          !courier.deliver(List.of(note), build.epoch());
+          !sender.deliver(List.of(note), build.epoch());
           Thread.sleep(backoff.nextMs())) {
-        if (courier.epoch() > build.epoch()) {
+        if (sender.epoch() > build.epoch()) {
           throw new IOException(build.fingerprint() + " has been retired meanwhile");
         }
         checkTimeLeft(deadlineNs);

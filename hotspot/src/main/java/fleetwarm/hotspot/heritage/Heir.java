@@ -1,6 +1,6 @@
 package fleetwarm.hotspot.heritage;
 
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.record.VmProfile;
@@ -36,7 +36,7 @@ public final class Heir {
   /** For so long after the wait it looks for methods that run only now and then. */
   private static final long LINGER_NS = 600_000_000_000L;
 
-  private final Estate estate;
+  private final ProfileStore profileStore;
   private final int salt = new Random().nextInt(BAND);
   private final List<Ripe> ripe = new ArrayList<>();
   private final Ripening ripening = new Ripening();
@@ -53,8 +53,8 @@ public final class Heir {
   private volatile int changed;
   private volatile int ripened;
 
-  public Heir(Estate estate) {
-    this.estate = estate;
+  public Heir(ProfileStore profileStore) {
+    this.profileStore = profileStore;
   }
 
   /**
@@ -65,10 +65,10 @@ public final class Heir {
   public void advance(Vm vm, Capturer capturer, boolean waits) {
     if (waits && !hasWaited) {
       hasWaited = true;
-      estate.ask();
+      profileStore.ask();
     }
     try {
-      Estate.Profiles profiles = estate.take();
+      ProfileStore.Profiles profiles = profileStore.take();
       if (profiles != null && waits) {
         accept(profiles);
       }
@@ -152,7 +152,7 @@ public final class Heir {
     return age;
   }
 
-  private void accept(Estate.Profiles profiles) {
+  private void accept(ProfileStore.Profiles profiles) {
     Heritage heritage = new Heritage(profiles.chunk().bytes());
     Foresight.install();
     hasHooks = true;

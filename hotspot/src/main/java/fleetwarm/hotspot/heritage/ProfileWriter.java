@@ -1,6 +1,6 @@
 package fleetwarm.hotspot.heritage;
 
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.code.Header;
@@ -58,7 +58,7 @@ public final class ProfileWriter {
   /** Each compile costs as much again as so many bytes of code. */
   private static final int LEAST_BYTES = 300;
 
-  private final Estate estate;
+  private final ProfileStore profileStore;
   private LongMap<Code> codes = new LongMap<>();
   private volatile @Nullable HeatMap heat;
   private final AtomicInteger maps = new AtomicInteger();
@@ -66,8 +66,8 @@ public final class ProfileWriter {
   private int methodsAtWrite;
   private int mapsAtWrite;
 
-  public ProfileWriter(Estate estate) {
-    this.estate = estate;
+  public ProfileWriter(ProfileStore profileStore) {
+    this.profileStore = profileStore;
   }
 
   /** Hears of each entry, and whether a sweep for lukewarm code was on. */
@@ -131,9 +131,9 @@ public final class ProfileWriter {
       }
       bytes = write(methods, map, encoder, heir.age());
       methods = methods.subList(0, methods.size() * 3 / 4);
-    } while (bytes.length > Estate.MOST_BYTES && !methods.isEmpty());
-    if (bytes.length <= Estate.MOST_BYTES) {
-      estate.leave(bytes);
+    } while (bytes.length > ProfileStore.MOST_BYTES && !methods.isEmpty());
+    if (bytes.length <= ProfileStore.MOST_BYTES) {
+      profileStore.leave(bytes);
     }
     writes++;
     methodsAtWrite = codes.size();

@@ -1,6 +1,6 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.codec.Memory;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
@@ -73,7 +73,7 @@ final class Work implements Monitor.Source {
         options.evidence,
         !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
         division,
-        new Estate(options.configFor(build)),
+        new ProfileStore(options.configFor(build)),
         instance.java(),
         instance.log,
         standing);

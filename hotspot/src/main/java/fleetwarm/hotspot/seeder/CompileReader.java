@@ -113,11 +113,11 @@ final class CompileReader implements Runnable {
   CompileReader(Seeder.Setup setup, Runnable wake) {
     this.setup = setup;
     this.wake = wake;
-    heir = new Heir(setup.estate());
+    heir = new Heir(setup.profileStore());
     int cores = Runtime.getRuntime().availableProcessors();
     Pace pace = new Pace(cores, System.nanoTime(), CpuTime.ofProcessNs());
     plan = new CompilePlan(VmFlags.get("Tier4InvocationThreshold"), pace);
-    profileWriter = new ProfileWriter(setup.estate());
+    profileWriter = new ProfileWriter(setup.profileStore());
   }
 
   boolean isFinishing() {

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.claims.Ledger;
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.contexts.Contexts;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
@@ -44,7 +44,7 @@ public final class Seeder implements Role, Observer<World> {
       Evidence evidence,
       boolean awaitsOperator,
       Division division,
-      Estate estate,
+      ProfileStore profileStore,
       List<String> java,
       PrintStream log,
       Standing standing) {}
@@ -111,7 +111,7 @@ public final class Seeder implements Role, Observer<World> {
             || Steering.backlog() > 0
             || Steering.isStopped()
             || reader.stage != Stage.DONE
-            || setup.estate.isBusy(),
+            || setup.profileStore.isBusy(),
         reader.hasSeenTraffic);
   }
 
@@ -215,7 +215,7 @@ public final class Seeder implements Role, Observer<World> {
       askedToDrain = true;
       children.ignoreOtherGroups();
       reader.drains = true;
-    } else if (isDrained && isSaved && !setup.estate.isBusy()) {
+    } else if (isDrained && isSaved && !setup.profileStore.isBusy()) {
       reportFinal(evidence, children.runningCpuNs());
     } else if (sharing.hasLostPublishes()) {
       standing.reach(State.FAILED, "not all of its code could be saved");
@@ -300,7 +300,9 @@ public final class Seeder implements Role, Observer<World> {
     if (!problem.isEmpty()) {
       setup.log.println("fleetwarm: not all code was saved: " + problem);
     }
-    while (problem.isEmpty() && setup.estate.isBusy() && msSince(savingNs) < SAVE_AFTER_SIGNAL_MS) {
+    while (problem.isEmpty()
+        && setup.profileStore.isBusy()
+        && msSince(savingNs) < SAVE_AFTER_SIGNAL_MS) {
       Thread.sleep(SIGNAL_CHECK_MS);
     }
     if (!evidence.isEmpty()) {
@@ -417,7 +419,7 @@ public final class Seeder implements Role, Observer<World> {
   @Override
   public void close() {
     witness.close();
-    setup.estate.close();
+    setup.profileStore.close();
     reader.finish(0);
   }
 }

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.forge;
 
 import fleetwarm.client.CacheClient.Config;
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.heritage.Lies;
 import fleetwarm.protocol.Traits;
 import java.util.Map;
@@ -18,21 +18,22 @@ public final class Misleader {
     Config build = Pack.config(arguments[0], arguments[1]);
     Traits traits = Traits.of(Map.of(Traits.MAIN_CLASS, arguments[2]));
     String name = arguments.length > 4 ? arguments[4] : "";
-    try (Estate estate =
-        new Estate(
+    try (ProfileStore profileStore =
+        new ProfileStore(
             () ->
                 new Config(
                     build.addresses(), build.key(), build.fingerprint(), "", name, traits))) {
-      estate.ask();
-      awaitIdle(estate);
-      byte[] truth = Objects.requireNonNull(estate.take(), "it left no profiles").chunk().bytes();
-      estate.leave(Lies.about(truth, Long.parseLong(arguments[3])));
-      awaitIdle(estate);
+      profileStore.ask();
+      awaitIdle(profileStore);
+      byte[] truth =
+          Objects.requireNonNull(profileStore.take(), "it left no profiles").chunk().bytes();
+      profileStore.leave(Lies.about(truth, Long.parseLong(arguments[3])));
+      awaitIdle(profileStore);
     }
   }
 
-  private static void awaitIdle(Estate estate) throws InterruptedException {
-    while (estate.isBusy()) {
+  private static void awaitIdle(ProfileStore profileStore) throws InterruptedException {
+    while (profileStore.isBusy()) {
       Thread.sleep(10);
     }
   }

@@ -1,7 +1,7 @@
 package fleetwarm.hotspot.race;
 
 import fleetwarm.client.CacheClient;
-import fleetwarm.client.Estate;
+import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
@@ -69,7 +69,7 @@ public final class Races {
                 new Evidence(),
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
-                new Estate(noNodes),
+                new ProfileStore(noNodes),
                 List.of(),
                 System.err,
                 new Standing(

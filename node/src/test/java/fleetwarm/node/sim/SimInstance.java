@@ -2,7 +2,7 @@ package fleetwarm.node.sim;
 
 import static fleetwarm.node.sim.Promises.check;
 
-import fleetwarm.client.Keeper;
+import fleetwarm.client.CopyingReceiver;
 import fleetwarm.codec.HeapMemory;
 import fleetwarm.codec.Memory;
 import fleetwarm.protocol.Answer;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Checks what the real client hands to an instance, and what the nodes have answered. */
-final class SimInstance implements Keeper {
+final class SimInstance implements CopyingReceiver {
   /** One request's cursor, and what had been promised when it was sent. */
   record Asked(Cursor cursor, int saved, long retiredTo, boolean wasRevoked) {}
 

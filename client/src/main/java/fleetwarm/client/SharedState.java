@@ -7,16 +7,16 @@ import fleetwarm.protocol.Catalog;
  * What a client keeps for its instance. It is there from the first moment, before the key is read
  * or the build is hashed, and all of it has a bound. Any thread may touch it.
  */
-final class Desk {
+final class SharedState {
   private static final long MAX_BUDGET_BYTES = 64 << 20;
 
   /** Of the catalog. */
   final long budgetBytes;
 
-  /** Whether the receiver is a {@link Keeper}. */
+  /** Whether the receiver is a {@link CopyingReceiver}. */
   final boolean lends;
 
-  /** See {@link Keeper#formerId}. */
+  /** See {@link CopyingReceiver#formerId}. */
   final long formerId;
 
   final Meters meters;
@@ -29,23 +29,23 @@ final class Desk {
   final Inbox inbox;
   final Audit audit;
 
-  Desk(Receiver receiver, long budgetBytes) {
+  SharedState(Receiver receiver, long budgetBytes) {
     this(receiver, budgetBytes, new Meters());
   }
 
-  Desk(Receiver receiver, long budgetBytes, Meters meters) {
+  SharedState(Receiver receiver, long budgetBytes, Meters meters) {
     this.meters = meters;
     warmth = new Warmth(meters);
     long publisherId = Chance.RANDOM.nextLong();
-    if (receiver instanceof Keeper keeper) {
-      this.budgetBytes = Math.max(budgetBytes, Math.min(keeper.budgetBytes(), MAX_BUDGET_BYTES));
-      catalog = new Catalog(keeper.memory());
+    if (receiver instanceof CopyingReceiver copying) {
+      this.budgetBytes = Math.max(budgetBytes, Math.min(copying.budgetBytes(), MAX_BUDGET_BYTES));
+      catalog = new Catalog(copying.memory());
     } else {
       this.budgetBytes = budgetBytes;
       catalog = new Catalog();
     }
-    formerId = receiver instanceof Keeper keeper ? keeper.formerId() : 0;
-    lends = receiver instanceof Keeper;
+    formerId = receiver instanceof CopyingReceiver copying ? copying.formerId() : 0;
+    lends = receiver instanceof CopyingReceiver;
     outbox = new Outbox(meters, publisherId, budgetBytes);
     reports = new Reports();
     announcer = new Announcer();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Makes sure that a majority has what is {@link Borrowed}: it fetches each entry and publishes it
  * as it is. A node that has it already stores nothing. It belongs to one thread.
  */
-final class Guarantor {
+final class Republisher {
   private static final int MAX_BATCH = 64;
 
   /** The variant that is in use is mostly among the best. */
@@ -27,15 +27,16 @@ final class Guarantor {
 
   private final CacheClient.Config config;
   private final Borrowed borrowed;
-  private final Courier courier;
+  private final MajoritySender sender;
   private final Meters meters;
   private final Fetcher fetcher;
   private int batchLimit = MAX_BATCH;
 
-  Guarantor(CacheClient.Config config, Network network, Borrowed borrowed, Courier courier) {
+  Republisher(
+      CacheClient.Config config, Network network, Borrowed borrowed, MajoritySender sender) {
     this.config = config;
     this.borrowed = borrowed;
-    this.courier = courier;
+    this.sender = sender;
     meters = network.meters;
     fetcher = new Fetcher(Links.shuffled(network), 0);
   }
@@ -57,7 +58,7 @@ final class Guarantor {
       }
       packed.add(loan);
     }
-    if (!packed.isEmpty() && courier.deliver(parcel) != Courier.Outcome.SAVED) {
+    if (!packed.isEmpty() && sender.deliver(parcel) != MajoritySender.Outcome.SAVED) {
       batchLimit = Math.max(packed.size() / 2, 1);
       return false;
     }

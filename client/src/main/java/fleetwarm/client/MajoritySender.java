@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Takes one parcel or report at a time to all nodes. It belongs to one thread. */
-public final class Courier {
+public final class MajoritySender {
   public enum Outcome {
     SAVED,
     /** No majority this time. */
@@ -48,7 +48,7 @@ public final class Courier {
   private long lackingInARow;
   private String whyCutOff = "";
 
-  public Courier(CacheClient.Config config, Network network, Consumer<String> warnings) {
+  public MajoritySender(CacheClient.Config config, Network network, Consumer<String> warnings) {
     this.config = config;
     links = Links.inOrder(network);
     directory = network.directory;

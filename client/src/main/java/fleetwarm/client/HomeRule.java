@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * best one is taken until one has. A client leaves its home only when that is gone and another
  * cluster has taken its place. Its {@link Bearings} guard it.
  */
-final class Allegiance {
+final class HomeRule {
   /** Only time tells an outage from a new cluster that has kept few of the addresses. */
   static final long GONE_NS = 60_000_000_000L;
 
@@ -28,7 +28,7 @@ final class Allegiance {
   private boolean hasHadMost;
   private long homeHeardNs;
 
-  Allegiance(Places places) {
+  HomeRule(Places places) {
     this.places = places;
   }
 

@@ -6,7 +6,7 @@ import fleetwarm.codec.Memory;
  * A receiver that keeps entries in memory of its own, so that the client holds nothing for each of
  * them. An entry's code lasts only until {@link #received} returns, and a variant may come twice.
  */
-public interface Keeper extends Receiver {
+public interface CopyingReceiver extends Receiver {
   /** Where the client is to keep its catalog. */
   Memory memory();
 

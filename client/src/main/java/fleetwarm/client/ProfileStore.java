@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Counts tell more than code does, so they are stored sealed with the key that publishes.
  */
-public final class Estate implements Runnable, AutoCloseable {
+public final class ProfileStore implements Runnable, AutoCloseable {
   /**
    * What a seeder has left.
    *
@@ -49,7 +49,7 @@ public final class Estate implements Runnable, AutoCloseable {
   private boolean closed;
 
   /** Its thread calls {@code config}. */
-  public Estate(Callable<CacheClient.Config> config) {
+  public ProfileStore(Callable<CacheClient.Config> config) {
     source = config;
   }
 
@@ -88,7 +88,7 @@ public final class Estate implements Runnable, AutoCloseable {
   private void startThread() {
     try {
       if (!hasThread && !closed) {
-        Threads.start("estate", this);
+        Threads.start("profiles", this);
         hasThread = true;
       }
     } catch (OutOfMemoryError noThread) {
@@ -125,7 +125,7 @@ public final class Estate implements Runnable, AutoCloseable {
     Network opened = new Network(config, new Resolver(), new Meters());
     try {
       Fetcher fetcher = new Fetcher(Links.shuffled(opened), 0);
-      Courier courier = new Courier(config, opened, new Unheard());
+      MajoritySender sender = new MajoritySender(config, opened, new Unheard());
       Parcel parcel =
           profiles == null
               ? null
@@ -134,7 +134,7 @@ public final class Estate implements Runnable, AutoCloseable {
       for (int tries = 0; tries < TRIES && isOpenWith(opened); tries++) {
         if (parcel == null
             ? fetch(config, fetcher, opened.sealer())
-            : courier.deliver(parcel) != Courier.Outcome.FAILED) {
+            : sender.deliver(parcel) != MajoritySender.Outcome.FAILED) {
           return;
         }
         Threads.sleep(backoff.nextMs());

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One of three nodes has only itself for a peer, and answers first. */
-class CourierTest extends Fixture {
-  private Courier courier;
+class MajoritySenderTest extends Fixture {
+  private MajoritySender sender;
 
   @BeforeEach
   void replaceANodeWithALoneOne() throws IOException {
@@ -23,18 +23,18 @@ class CourierTest extends Fixture {
     Network network = new Network(addresses(nodes), key, Approach.ANY);
     closing(network::close);
     CacheClient.Config config = new CacheClient.Config(addresses(nodes), key, BUILD, "");
-    courier = new Courier(config, network, warning -> {});
+    sender = new MajoritySender(config, network, warning -> {});
   }
 
   @Test
   void report_besideALoneNode_learnsTheClustersEpoch() throws InterruptedException {
-    assertThat(courier.report(List.of())).isTrue();
-    assertThat(courier.epoch()).isEqualTo(1);
+    assertThat(sender.report(List.of())).isTrue();
+    assertThat(sender.epoch()).isEqualTo(1);
   }
 
   @Test
   void survey_besideALoneNode_hasTheClustersMajority() throws InterruptedException {
-    assertThat(courier.survey())
+    assertThat(sender.survey())
         .extracting(status -> status.member().cluster())
         .containsExactly(7L, 7L);
   }
