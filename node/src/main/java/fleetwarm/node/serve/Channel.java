@@ -137,11 +137,13 @@ final class Channel {
   /** Answers on the calling thread if a pack has all of the view; returns whether one had. */
   boolean boot(Poll poll, View view) {
     Edition pack = editions.current();
-    if (pack == null || (poll.chain() != 0 && !pack.knows(poll.chain()))) {
+    Holding now = context.shelf().build(build.fingerprint());
+    if (pack == null
+        || (poll.chain() == 0 ? scheduler.isOutgrown(now) : !pack.knows(poll.chain()))) {
       return false;
     }
     Edition.State state = pack.state();
-    long needed = Math.min(view.end(), context.shelf().build(build.fingerprint()).lastSequence());
+    long needed = Math.min(view.end(), now.lastSequence());
     return state.covered() >= needed
         && poll.send(pack, state, context.room().budgets.answerSegments(), crowd());
   }

@@ -22,7 +22,7 @@ final class PackJob {
   private volatile Progress progress = Progress.MORE;
 
   // Read these only once the progress is no longer MORE.
-  private long entries;
+  private Holding madeOf;
   private long digest;
   private long costMs;
   private boolean wasHurried;
@@ -39,7 +39,7 @@ final class PackJob {
     this.build = build;
     this.afterSlice = afterSlice;
     edition = new Edition(context, build.id(), view);
-    entries = build.entries();
+    madeOf = build;
   }
 
   /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
@@ -73,7 +73,7 @@ final class PackJob {
         () -> {
           PackLabel label = edition.beginWith(pack, view);
           if (label != null) {
-            entries = label.build().entries();
+            madeOf = label.build();
             digest = label.digest();
             costMs = label.costMs();
             wasHurried = label.wasHurried();
@@ -121,9 +121,9 @@ final class PackJob {
     return Math.max(0, build.bytes() - edition.bytes());
   }
 
-  /** How many the build had when the pack was planned. */
-  long entries() {
-    return entries;
+  /** The build as it was when the pack was planned. */
+  Holding madeOf() {
+    return madeOf;
   }
 
   long digest() {

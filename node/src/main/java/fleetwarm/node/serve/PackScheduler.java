@@ -50,6 +50,7 @@ final class PackScheduler {
   private volatile boolean isStuck;
   private Basis begun = new Basis(0, 0);
   private Basis last = begun;
+  private volatile long servedBytes;
   private long servedDigest;
   private boolean wasHurried;
   private long lastCostMs;
@@ -82,10 +83,11 @@ final class PackScheduler {
     if (job == null || progress == Progress.MORE) {
       return;
     }
-    begun = new Basis(job.entries(), begun.reports());
+    begun = new Basis(job.madeOf().entries(), begun.reports());
     boolean isServed = job.edition.equals(editions.current());
     if (progress == Progress.DONE) {
       servedDigest = job.digest();
+      servedBytes = job.madeOf().bytes();
       wasHurried = job.wasHurried();
       if (!isServed) {
         editions.install(job.edition);
@@ -110,6 +112,26 @@ final class PackScheduler {
   /** Whether a first pack waits for room. Any thread may ask. */
   boolean isStuck() {
     return isStuck;
+  }
+
+  /** Whether most of the build has come since its pack was planned. Any thread may ask. */
+  boolean isOutgrown(Holding build) {
+    return build.bytes() > 2 * servedBytes + context.room().budgets.sliceBytes();
+  }
+
+  /**
+   * Has newcomers read the next pack as it grows, if the present one is outgrown. What follows a
+   * pack is neither hottest first nor stored, so a download could not go on in it after a restart.
+   */
+  void renewIfOutgrown(Holding build, View view) {
+    if (isOutgrown(build)) {
+      if (context.room().hasRoomForUnasked(build, context.nowMs())) {
+        start(build, view);
+      }
+      if (running != null && !running.edition.equals(editions.current())) {
+        editions.install(running.edition);
+      }
+    }
   }
 
   /** Builds a pack in advance if that is worth it. */

@@ -142,6 +142,8 @@ final class Turn {
   private @Nullable Edition pack() {
     if (editions.current() == null) {
       scheduler.start(build, view);
+    } else {
+      scheduler.renewIfOutgrown(build, view);
     }
     return editions.current();
   }

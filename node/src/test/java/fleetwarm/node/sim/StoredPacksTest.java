@@ -84,6 +84,29 @@ class StoredPacksTest {
   }
 
   @Test
+  void download_beginsJustAfterASeedingAndTheNodeRestarts_goesOnWhereItStopped() {
+    publish(180);
+    long routines = canary.saved.stream().map(SimCanary.Made::routine).distinct().count();
+    SimReader reader = new SimReader(cluster, node);
+    reader.segmentsLeft = 1;
+    for (cluster.runUntil(() -> reader.segmentsLeft < 0);
+        reader.arrivedAtMs.size() < routines / 2;
+        cluster.runUntil(() -> reader.segmentsLeft < 0)) {
+      reader.resume();
+      reader.segmentsLeft = 1;
+    }
+    cluster.runFor(5_000);
+    cluster.stop(node);
+    cluster.start(node, 3_000);
+
+    reader.resume();
+    cluster.runUntil(() -> reader.hasWholePack);
+
+    assertHasAllSaved(List.copyOf(reader.arrivedAtMs.keySet()));
+    assertThat(reader.repeats).isZero();
+  }
+
+  @Test
   void tend_buildGrowsByPullsAlone_storesANewPackUnasked() {
     cluster.runFor(3_700_000); // Its channels close.
     List<Path> stored = files();
