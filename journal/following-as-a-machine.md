@@ -20,6 +20,22 @@ The side feed and the watch for revocations became one kind of poll. Their two t
 
 The first version emptied its queue with `clear`, which the agent's stand-in for that queue refuses. No unit test can see that, and every case with a real agent did.
 
+## Leaving a slow node
+
+A download that lags used to stay for four times as long as its first answer took, unless a side poll was at least twice as quick. That poll might go to the slow node itself. Now it goes to the next node first, and the trial lasts as long as its answer takes, since that is what a move would cost. A download also stays if the rest will come within twice that time.
+
+Old and new ran alternately on seven cores of a busy machine. The table has the last pack of each run, in seconds.
+
+| Herd | Before | After |
+| --- | --- | --- |
+| 90 clients, and one node of three at 20 kB/s | 2.0, 3.3, 0.02, 0.9, 0.02 | 0.5, 0.3, 0.7, 0.8, 0.4 |
+| The same after an outage of 2 s | 1.3, 1.1, 1.2, 1.2, 1.2 | 1.2, 1.1, 1.4, 1.3, 1.3 |
+| 600 clients and 3 MB, five nodes on one core: the first herd | 11.9, 12.8, 11.0 | 9.9, 8.6, 10.2 |
+| Their second herd | 3.6, 3.8, 3.2 | 6.2, 4.8, 3.8 |
+| Their third herd | 3.1, 3.4, 2.2 | 2.9, 2.8, 2.9 |
+
+In the overloaded herds both sent the same bytes within 0.2%. The second herd was later with the new rule in each run and the first sooner, which was not explained. Nor was it traced why packs take 1.2 s after the outage, where the model needs under 0.5.
+
 ## Cases that became unit tests
 
 Each bug was planted in today's code, and the script was deleted only after its twin had failed with it. The bugs were planted by the model that wrote the twins, from the causes in `bugs/`.
@@ -36,5 +52,7 @@ Each bug was planted in today's code, and the script was deleted only after its 
 | `hung-node-hides-a-healed-majority` | 55 | A race asks each node once. | `FollowingTest.outage_endsWhile…` |
 | `side-feed-never-backs-off` | 31 | Side polls go on at full rate in an outage. | `FollowingTest.outage_afterALargePack…` |
 | `revoke-is-not-heard-during-a-download` | 21 | Only a large pack gets side polls. | `FollowingTest.revocation_during…` |
+| `herd-stays-at-a-slow-node` | 32 | A trial lasts four times an answer. | `FollowingTest.boot_thinNodeInAHerd…` |
+| `broken-download-starts-over` | 18 | The node as it was, serving an outgrown pack. The script passed six times of six with it. | `StoredPacksTest.download_beginsJust…` |
 
 `learned-name-displaces-a-working-address` stays, since its twin passed with the planted bug. `buffering-proxy-hides-a-healthy-cache` and `late-answer-keeps-follower-at-slow-node` have twins that fail, but stay to test the driver's sockets.
