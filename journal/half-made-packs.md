@@ -40,6 +40,8 @@ So the instance does no more work than plain `java`, and is spared the compiles 
 
 The columns had different twins, but for the row of 2,156. The wait costs 4 to 11 s and gains 1 to 6 points, which repay that within a quarter of an hour at worst.
 
+Shop ran once, on cores that builds also used. Its seeder was stopped after four minutes, amid its list, with 3,194 entries. A start from second 30 lost 200 s where plain `java` lost 243, and then ran at 95.7%. It had been cut short while its C2 was still at work, so that is no steady speed. The start from the stopped seeder's pack did not end in time.
+
 Both notes only ever appear, so a second seeder cannot make a whole pack half-made again. An heir publishes no such entry, as it compiles callers first.
 
 **One mark with two grades would not do.** A pack has only a routine's trusted variant, and three installs make one trusted. By reading, that had also frozen a rollout's first heat map in all later packs. An instance now reports no install of a map.
