@@ -93,6 +93,7 @@ final class WarmStartIT {
   private Jvm jvm;
   private Workspace workspace;
   private Cache cache;
+  private boolean isSeededInPart;
 
   @BeforeEach
   void start() throws Exception {
@@ -169,6 +170,7 @@ final class WarmStartIT {
     // On a slow machine it has saved that many before Spring has booted.
     await(seeder, () -> seeder.answers() > 0 && cache.entries() >= SEEDED_ENTRIES);
     seeder.terminate().orThrow();
+    isSeededInPart = true;
     // One with a name says when its profiles begin and settle.
     assertThat(seeder.messages())
         .doesNotContainPattern(
@@ -194,6 +196,8 @@ final class WarmStartIT {
     List<Script> scripts = work.job().requests();
     int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
     await(warm, () -> warm.answers() >= (long) CYCLES * cycle);
+    // From a half-made pack, a method gets its entry only after many calls.
+    await(warm, () -> !isSeededInPart || Log.read(file).installed().size() >= installs);
     warm.pause();
     // Installs come in the pause, but only for methods that are in use by then.
     Log log = Log.read(file);
