@@ -87,7 +87,8 @@ final class Mender {
       verify(table);
       return true;
     } catch (IOException | RocksDBException stillDamaged) {
-      return false;
+      // The compaction that failed may have been begun again, and have replaced the mended table.
+      return mended.contains(table) && Files.notExists(table);
     }
   }
 
