@@ -125,6 +125,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Herds on one machine](herds.md)
 - [Checking the store before each acknowledgement](checking-the-store.md)
 - [Mending a damaged table](mending-tables.md)
+- [A file of values for each build](segments.md)
 - [A pack needs a majority](packs-need-a-majority.md)
 - [Memory with many followed builds](many-followed-builds.md)
 - [Peers race a member's addresses](racing-addresses.md)

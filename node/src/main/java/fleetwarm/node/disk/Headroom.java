@@ -126,7 +126,7 @@ final class Headroom {
     }
     allowBursts(freeBytes >= ROOMY_BYTES && storeBytes >= LARGE_STORE_BYTES);
     if (!growsTables && takesBursts && storeBytes >= MANY_TABLES_BYTES) {
-      // They double with each level, and are of 64 MiB in a store of 300 GB.
+      // They double with each level, and are of 64 MiB from about 32 GB on.
       set(MutableColumnFamilyOptions.builder().setTargetFileSizeMultiplier(2));
       growsTables = true;
     }
