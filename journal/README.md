@@ -166,6 +166,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A thousand instances on separate machines](rollouts.md)
 - [A herd of 800 stock JVMs](herd-of-stock-jvms.md)
 - [A rollout of 800 stock JVMs that seeds itself](rollout-that-seeds-itself.md)
+- [Where the time of a rollout goes](where-the-time-goes.md)
 - [Judging a change](judging-a-change.md)
 - [Differential fuzzing](differential-fuzzing.md)
 - [Testing the promises under faults](fault-testing.md)
