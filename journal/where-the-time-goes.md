@@ -7,3 +7,117 @@ When 800 instances start over ten minutes with `--auto-seed`, through a partitio
 One machine cannot say. About 220 instances are busy at once, each on a core of its own, and the 1,100 that are alive take over 300 GB. The smallest cluster that can say has 224 cores for them, five nodes of four cores, and a recorder.
 A herd of 800 at once needs 800 cores, for a few minutes.
 Two herds are its hard cases: a seeded one while the two busiest nodes lose power, and one that meets an empty cache.
+
+## The runs, at 196bc641
+
+Payments ran with the serial collector on one core an instance, on shared virtual machines of eight AMD EPYC cores. Their speeds differ by a factor of two and drift, and their traffic goes through tunnels that use their cores. The lab had the reports of e54af42b. Each case ran once.
+
+```sh
+LAB="fleetwarm lab rollout java --share $I --cores 0-7 --cache $NODES --mixes retail,travel,gaming --streams 6 --start-at $T"
+ROLL="$LAB --instances 800 --controls 100 --running 200 --auto-seed --over 600 --seconds 145 --head-start 20 --most-seconds 120 --shares 28"
+$ROLL --builds 1,2                                                                         # the first release
+$ROLL --builds 3,4 --running-builds 1,2                                                    # the next, in the same cache
+$LAB --instances 800 --shares 100 --builds 3 --seconds 30 --most-seconds 1 --least-seconds 1   # the seeded herd
+$LAB --instances 800 --shares 100 --builds 3 --auto-seed --seconds 145 --most-seconds 110      # the unseeded herd, on wiped nodes
+fleetwarm lab faults record --cache $NODES --rate 2 --instances 0 run.record               # beside each
+```
+
+In both releases, two nodes and ten machines were cut off from 50 to 80 s, and all nodes lost power from 300 to 320 s. In the seeded herd the two busiest nodes fell silent at 3 s, when half of the packs were incomplete, and then lost power.
+
+All 4,173 million answers matched plain `java`'s, no start failed, and all 79,742 saved publishes were fetched by name. The recorder's promises held in all four runs.
+
+## The table
+
+Losses are corrected for drift, and phases and uses are not. *Full speed* is a start's own steady speed here. The nodes' rows come from their `/metrics` and `/proc`, and the others from `lab merge`, `results.json` and `lab faults check`.
+
+| | First release | Next release | Seeded herd | Unseeded herd |
+| --- | --- | --- | --- | --- |
+| **Lost capacity a start, mean, with the nodes (s)** | **13.8** | **10.6** | **4.8** | **43.2** |
+| The limit (s); times the limit | 1.8; 7.7 | 1.7; 6.3 | 1.7; 2.8 | 1.7; 25 |
+| Plain `java` (s); times less | 42.6; 3.1 | 41.7; 3.9 | 41.0; 8.6 | 41.0; **0.9** |
+| Not served in 145 s: ours; plain (s) | 14.7; 46.8 | 7.9; 46.0 | | 55.4; 43.3 |
+| Steady speed, of plain `java`'s | 99.1% | 102.6% | | **89.6%** |
+| Starts that never held 90% of the twins' speed: ours; plain | 4.4%; 1% | 4.9%; 7% | | 25%; 0% |
+| The last start is at full speed, after the first launch (s) | 659 | 701 | 22 | 129 |
+| **Seconds from a launch: 50%; 90%; the last** | | | | |
+| The agent runs | 0.26; 0.33; 4.4 | 0.26; 0.37; 2.5 | 0.23; 0.33; 0.9 | 0.24; 0.36; 2.8 |
+| The pack is complete | 1.9; 2.5; 31 | 1.8; 2.8; 34 | 2.9; 5.1; 6.0 | 0.5; 0.7; 4.5 |
+| The first answer | 4.3; 5.7; 19 | 4.2; 5.8; 17 | 4.2; 5.3; 7.9 | 5.5; 6.9; 19 |
+| Full speed | 9.5; 45; 136 | 8.2; 26; 133 | 7.3; 11; 21 | 56; 72; 129 |
+| Full speed, of a seeder | 119; 127; 129 | 81; 100; 113 | | 113; 120; 120 |
+| Full speed, of a plain control | 55; 73; 109 | 57; 86; 134 | | |
+| Seeding: a publish is saved, after the first launch | 77; 142; 746 | 71; 111; 746 | | 76; 133; 150 |
+| **Single requests (ms): typical; slowest 1%; the last** | | | | |
+| A fetch | 6; 38; 345 | 7; 45; 320 | 8; 193; 520 | 7; 41; 174 |
+| A publish | 11; 48; 253 | 12; 48; 202 | 26; 304; 534 | 13; 252; 270 |
+| From a save to a follower | 29; 96; 433 | 33; 105; 315 | 28; 856; 918 | 22; 125; 302 |
+| A request for a pack at its node, at most | 25; 2,000; over 2,000 | 25; 2,000; over 2,000 | 250; 1,000; 1,000 | 25; 250; 250 |
+| **A start's core until full speed, mean of the quickest 90% (s)** | 11.7 | 9.2 | 7.2 | 56.0 |
+| Computing: the service | 6.6 | 5.2 | 3.9 | 28.3 |
+| Computing: the agent | 1.6 | 1.5 | 1.3 | 1.4 |
+| Computing: C1; C2 | 0.8; 1.2 | 0.6; 0.5 | 0.6; 0.3 | 3.2; 18.9 |
+| Computing: the collector | 0.3 | 0.3 | 0.3 | 0.5 |
+| Waiting for the disk; for the cache, timers or requests | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 |
+| Waiting while the lab, idle instances, tunnels or the host have the core | 1.2 | 1.1 | 0.8 | 3.7 |
+| Sending and receiving: interrupts; the client's threads in the whole run | 0.02; 0.5 | 0.01; 0.5 | 0.02; 0.5 | 0.09; 0.9 |
+| **A seeder's core until full speed (s)** | 118 | 77 | | 114 |
+| The service; the agent; C1; C2; the collector; others | 51; 11; 5; 38; 1; 12 | 36; 8; 5; 22; 1; 5 | | 54; 10; 4; 40; 1; 5 |
+| **The nodes' cores: computing; disk; idle** | 12%; 0.7%; 74% | 13%; 0.6%; 73% | 11%; 0.2%; 70% | 13%; 1.0%; 71% |
+| Their CPU time (s); sent (GB); written to disk (GB) | 1,867; 21.6; 19.7 | 1,912; 13.8; 23.3 | 43; 10.1; 0.01 | 393; 20.9; 3.4 |
+| **The slowest 80 starts: early; seeders; drawn controls; others** | 33; 13; 16; 18 | 23; 13; 14; 30 | | |
+
+- *Early* starts are those of the first 120 s. *Drawn controls* are the starts that the cache keeps plain for `savings`. The seeded herd's figures leave its 20 out, because 30 s is too short for them, and its plain figure is the unseeded herd's.
+- The rest of the nodes' cores went to tunnels and the host. About half of the nodes' own time served the recorder, to judge by the 22 s before the first launch.
+- The controls give the steady speed to about one point, which moves "not served" by 1.4 s. In the next release they ran at 97.3% of the twins, and at 103.6% in the first. The herds' machines were being set up while its twins ran, which may have slowed some. So its 7.9 s, or 5.8 times less, is less sure than the 3.9 by each start's own speed.
+- The unseeded herd's seeders are the six that did the work. Six more were chosen at its very end.
+- Fetches, publishes and saves are the recorder's, on builds of its own.
+
+## How the limit is counted
+
+A start cannot lose less than its [floor](../docs/figures.md), which is its time outside Java code and 40 µs for each install. That was 1.6 s for payments at 9f0f4f77, on a machine where plain `java` lost about as much as here. It was not measured again.
+Sending a pack costs the nodes 0.05 s, as in the seeded herd. A first release must also be profiled and compiled once for each build. That is one plain start's 47 s, or 0.1 s a start for two builds, if the work could be divided perfectly and nobody repeated it. The limit allows nothing for the faults.
+
+## Why the last were last
+
+No start waited. Its core was busy throughout, so the way to gain is to give each less to do.
+
+| Seconds of the mean loss | First release | Next release | Why |
+| --- | --- | --- | --- |
+| About 600 later starts | 4.4 | 4.2 | More work than the floor: the agent takes 1.5 s, and the JVM's compilers 0.8 to 1 s. |
+| 147 early starts | 4.0 | 1.9 | The code did not exist yet. |
+| The nodes | 2.3 | 2.4 | The recorder, and about 1,500 builds of packs |
+| 13 seeders | 1.4 | 0.9 | More work: profiling and compiling |
+| 18 and 14 drawn controls | 1.0 | 0.8 | They run as plain `java`. |
+| 30 starts in the outage | 0.6 | 0.6 | The fault |
+
+- **Early starts of a first release were worse off than plain `java`.** Those of the first 25 s failed to serve 61 s and settled at 83%. Those until 50 s settled at 88%, and those until 80 s at 96%. In the unseeded herd every start is such a one, and at its 89.6% a fleet of 4,000 would need 460 more cores. c7e9143e was made for this, and has not run at this size.
+- **Seeding is slow, and is repeated.** Each of 13 seeders compiled about 5,000 methods for two builds that differ in one literal, and 29% of those compiles were dropped because another seeder had published the method. None was done when its load fell to 100 requests a second at 145 s, and `status` still showed 0% seeded ten minutes later. The last publishes came when they were stopped.
+- **The last packs** were those of starts in the outage, or cut off from a majority.
+- **The slow late starts were on busy hosts.** They compiled no more than the others, but lost their core for 25 to 28 s of their 145, where the mean is 13. Eight of the first release's 18 were on one machine.
+- **The nodes write far more than they store.** They hold 190 MB each after a release, and wrote 20 GB in all. After the next release's seeding had levelled off, they still wrote 24 MB a second. A power loss cut their stored packs short, and they built them again.
+
+## The seeded herd beside lone starts
+
+Just before the herd, 720 starts ran on the same machines, a machine every quarter of a second. Ten machines were late for that run, and refused it. A lone start lost 4.33 s, and one in the herd 4.72 s, which is 1.09 times as much.
+
+## `fleetwarm savings` beside the lab
+
+| Near the end of the run | `savings` | The lab |
+| --- | --- | --- |
+| First release: CPU seconds saved by a start | 38 and 42, each within 16 | 35 |
+| Its steady speed | 99% (74 to 133) and 86% (67 to 111) | 99% |
+| Next release: CPU seconds saved by a start | 35 (22 to 48); one build was `unknown` | 38 |
+| Its steady speed | 105% (74 to 149) | 103% |
+| Unseeded herd: CPU seconds saved by a start | 3 (-7 to 14) | -1 |
+| Its steady speed | 89% (78 to 102) | 90% |
+
+Every interval holds the lab's figure. But both builds of the first release were still `unknown` at 600 s, and one went from `ok` back to `unknown`. The verdict on the unseeded herd was `ok`, though it ran at 90%: eleven settled controls could not show that.
+
+## A fleet of 4,000
+
+These are extrapolated. While 800 start in ten minutes, the starts save 38 cores in a first release and 41 in the next. The steady speed is worth -35 and +101 cores, with or without a rollout, and each of those is uncertain by 50.
+
+## Wrong guesses
+
+- We expected the cache to be the limit when 800 followers meet an empty build. Its nodes were idle for 71% of the time, and a saved entry reached the recorder within 0.3 s.
+- The lab prepared answers and fetched receipts one at a time, which would have kept 28 machines waiting for several minutes a run. It now does both in parallel.
