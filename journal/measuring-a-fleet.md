@@ -70,3 +70,4 @@ Quotes gave no such comparison. Its cost for a request grew up to threefold duri
 - HotSpot counts its compilers' time by the wall clock. On overloaded cores that was about five times their CPU time, and five of payments' controls had settled only after 12 minutes.
 - With five controls the interval is too wide to show anything but a gross loss.
 - A key's holder who makes up many instances can sway a verdict.
+- We first called every build `ok` that was not shown to be slow. [A herd of 800](where-the-time-goes.md#fleetwarm-savings-beside-the-lab) that ran at 90% got that word, with an interval of 78 to 102%. Now `ok` needs the whole interval at 90% or above. The hosts differed twofold in speed, and nothing here takes that out yet.

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public record Savings(List<Build> builds) implements Answer {
   static final int KIND = 40;
 
+  /** A build is not called ok while its speed may be below this share of plain java's. */
+  private static final double FULL_SPEED = 0.9;
+
   /** A figure, with its confidence interval. */
   public record Estimate(double value, double low, double high) {}
 
@@ -28,6 +31,13 @@ public record Savings(List<Build> builds) implements Answer {
       @Nullable Figures figures) {
     public int instances() {
       return warm + controls + seeders;
+    }
+
+    public String verdict() {
+      if (figures == null) {
+        return "unknown";
+      }
+      return figures.isSlow ? "slow" : figures.speed.low >= FULL_SPEED ? "ok" : "unknown";
     }
   }
 

@@ -114,19 +114,18 @@ final class SavingsCommand implements Callable<Integer> {
     Hash fingerprint = build.fingerprint();
     Savings.Build savings =
         measured.getOrDefault(fingerprint, new Savings.Build(fingerprint, 0, 0, 0, 0, null));
-    Figures figures = savings.figures();
     return new Row(
         fingerprint.toString(),
         build.service(),
         Releases.idOf(build),
         build.notes().names(),
-        figures == null ? "unknown" : figures.isSlow() ? "slow" : "ok",
+        savings.verdict(),
         build.notes().repair().stage().label(),
         savings.warm(),
         savings.handingOver(),
         savings.controls(),
         savings.seeders(),
-        figures);
+        savings.figures());
   }
 
   private static void printTotal(
