@@ -20,6 +20,8 @@ The side feed and the watch for revocations became one kind of poll. Their two t
 
 The first version emptied its queue with `clear`, which the agent's stand-in for that queue refuses. No unit test can see that, and every case with a real agent did.
 
+It also read all of a side poll before any more of the pack. `ColdBoot`, whose fake node answers such a poll with the whole pack, then took 1.5 s for 12 MB on one core, against 1.15 s. The two now take turns, as the threads did. With side polls that bring nothing, 28 runs each on a busy machine took 0.8 to 1.5 s before and 0.9 to 1.5 s after, with medians of 1.05 and 1.15 s. Such a start has one thread less. It loads three more of the client's classes, and about as many in all.
+
 ## Leaving a slow node
 
 A download that lags used to stay for four times as long as its first answer took, unless a side poll was at least twice as quick. That poll might go to the slow node itself. Now it goes to the next node first, and the trial lasts as long as its answer takes, since that is what a move would cost. A download also stays if the rest will come within twice that time.

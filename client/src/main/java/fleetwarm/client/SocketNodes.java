@@ -56,11 +56,8 @@ final class SocketNodes implements Nodes {
       if (other != null) {
         other.read(waitNs);
       }
-      // What is new goes first.
-      if (main != null && (other == null || other.wantsBytes())) {
-        if (relay == null || !relay.read(main)) {
-          main.read(waitNs);
-        }
+      if (main != null && (relay == null || !relay.read(main))) {
+        main.read(waitNs);
       }
     }
     while (events.poll() != null) {
