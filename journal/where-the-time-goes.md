@@ -121,3 +121,7 @@ These are extrapolated. While 800 start in ten minutes, the starts save 38 cores
 
 - We expected the cache to be the limit when 800 followers meet an empty build. Its nodes were idle for 71% of the time, and a saved entry reached the recorder within 0.3 s.
 - The lab prepared answers and fetched receipts one at a time, which would have kept 28 machines waiting for several minutes a run. It now does both in parallel.
+
+## The question again, at b534af4c
+
+Since that table, early starts and seeders compile differently, entries make fewer claims, the client follows with a new state machine, and the nodes renew outgrown packs and commit at a flat cost. What do they change at full size, and do the promises still hold under the same faults? Both releases run again as above. An unseeded herd of 200, with five nodes of its own, is enough to show whether its starts still settle below plain `java`.
