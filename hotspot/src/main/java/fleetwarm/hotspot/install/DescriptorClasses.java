@@ -1,6 +1,8 @@
 package fleetwarm.hotspot.install;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -32,7 +34,12 @@ final class DescriptorClasses {
     // Only once, as a loader would be asked again and again for a class that is missing.
     p.jumpIf(p.add(p.shift(calls, -1), -hot), Test.NOT_BELOW, Word.of(callsPerRequest), done);
     p.jumpUnlessZero(p.call(isOwnThread, thread), done);
+    Word wasUnreported = p.load(thread, Unpublished.THREAD_FAILS_UNREPORTED, 1);
+    if (Make.REQUESTS_FAIL_UNREPORTED) {
+      p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
+    }
     p.call(Libjvm.symbol(Unexported.METHOD_LOAD_SIGNATURE_CLASSES), handle, thread);
+    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, wasUnreported, 1);
     p.jumpIfZero(p.load(thread, exception), done);
     p.call(Libjvm.symbol(Unexported.THREAD_SHADOW_CLEAR_PENDING_NONASYNC_EXCEPTION), thread);
     p.give(Word.ZERO);

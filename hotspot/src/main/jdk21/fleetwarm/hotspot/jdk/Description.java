@@ -258,6 +258,7 @@ public final class Description {
     public static final boolean OPTIMIZES_BARRIERS = true;
     public static final boolean CALLS_STUBS_UNMARKED = true;
     public static final boolean REQUESTS_NAME_HOT_METHOD = true;
+    public static final boolean REQUESTS_FAIL_UNREPORTED = false;
     public static final boolean FOLDS_MODIFIERS_UNSEEN = true;
     public static final boolean NUMBERS_KINDS_OF_MAIN = true;
     public static final boolean WALKS_KEEP_CLASSES = true;

@@ -286,6 +286,9 @@ public final class Description {
     /** Whether a request to a compiler has the method that became hot as its fourth argument. */
     public static final boolean REQUESTS_NAME_HOT_METHOD = false;
 
+    /** Whether a lack of memory in a request to C2 sets off no {@code ExitOnOutOfMemoryError}. */
+    public static final boolean REQUESTS_FAIL_UNREPORTED = true;
+
     /** Whether C2 folds a class's modifiers from the VM's own record, and so does not note it. */
     public static final boolean FOLDS_MODIFIERS_UNSEEN = false;
 

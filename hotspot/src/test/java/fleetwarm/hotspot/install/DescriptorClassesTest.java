@@ -3,6 +3,7 @@ package fleetwarm.hotspot.install;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -41,6 +42,8 @@ final class DescriptorClassesTest {
   private static final class Loader extends ClassLoader {
     int questions;
     boolean isClosed;
+    boolean isGreedy;
+    boolean wasReported;
 
     Class<?> defineTill() throws IOException {
       String name = Till.class.getName();
@@ -56,6 +59,9 @@ final class DescriptorClassesTest {
         return super.loadClass(name, resolve);
       }
       questions++;
+      if (isGreedy) {
+        wasReported = isFailureReported();
+      }
       if (isClosed) {
         throw new IllegalStateException("closed");
       }
@@ -101,6 +107,26 @@ final class DescriptorClassesTest {
 
     assertThat(request(3 * PERIOD, /* isOwn= */ false)).isFalse();
     assertThat(loader.questions).isEqualTo(1);
+  }
+
+  @Test
+  void loadIfHot_loaderLacksMemory_reportsThatOnlyIfTheJvmWould() {
+    loader.isGreedy = true;
+
+    request(3 * PERIOD, /* isOwn= */ false);
+
+    assertThat(loader.questions).isEqualTo(1);
+    assertThat(loader.wasReported).isNotEqualTo(Make.REQUESTS_FAIL_UNREPORTED);
+    assertThat(isFailureReported()).isTrue();
+  }
+
+  /** An error that sets off no {@code ExitOnOutOfMemoryError} does not name its cause either. */
+  private static boolean isFailureReported() {
+    try {
+      throw new AssertionError(new long[Integer.MAX_VALUE].length);
+    } catch (OutOfMemoryError e) {
+      return "Requested array size exceeds VM limit".equals(e.getMessage());
+    }
   }
 
   /** Tells whether the request would go on to the JVM. */
