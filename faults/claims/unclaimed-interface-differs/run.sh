@@ -1,5 +1,6 @@
 #!/bin/sh
 # Shared code trusts an interface that only descriptors name, which has no claim: a wrong instanceof in a plugin's next version.
+# shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 export FLEETWARM_OPTIONS='--plugin-path .'
