@@ -32,7 +32,9 @@ final class Newest {
     List<Build> finished =
         builds.stream().filter(build -> build.notes().seededPercent() == 100).toList();
     Set<Hash> newest = new HashSet<>(unordered(builds));
-    newest.addAll(lastSaved(builds, forgotten));
+    newest.addAll(last(builds, Milestone.SAVED));
+    newest.addAll(lastReleases(builds, forgotten, build -> build.notes().order(Milestone.SAVED)));
+    newest.addAll(lastReleases(builds, forgotten, Newest::savedAtMs));
     newest.addAll(last(builds, Milestone.NAMED));
     newest.addAll(last(builds, Milestone.SEEDED));
     newest.addAll(last(finished, Milestone.SEEDED));
@@ -66,6 +68,12 @@ final class Newest {
     return stampOf(build) > 0 ? stampOf(build) : 1_000 * dateS;
   }
 
+  /** Among releases with no stamp, only the seeders' dates tell a rollback from the newest. */
+  private static long savedAtMs(Build build) {
+    long stamp = build.notes().order(Milestone.SAVED);
+    return stamp > 0 ? stamp : 1_000 * build.notes().firstSavedAtS();
+  }
+
   /** Counts the retired builds whose code no member knows. */
   private static Map<String, Integer> forgottenByOwner(List<Build> builds) {
     Map<String, Integer> counts = new HashMap<>();
@@ -87,16 +95,17 @@ final class Newest {
    * after it was retired. So the last release that is known to be new counts too, with all that
    * came after it. Each forgotten build may be one that looks new, so one more counts for each.
    */
-  private static List<Hash> lastSaved(List<Build> builds, Map<String, Integer> forgotten) {
+  private static List<Hash> lastReleases(
+      List<Build> builds, Map<String, Integer> forgotten, ToLongFunction<Build> savedAt) {
     Map<List<String>, Long> debuts = new HashMap<>();
     Set<List<String>> returned = new HashSet<>();
     for (Build build : builds) {
-      debuts.merge(releaseOf(build), build.notes().order(Milestone.SAVED), Math::min);
+      debuts.merge(releaseOf(build), savedAt.applyAsLong(build), Math::min);
       if (build.epoch() > 0 || build.notes().order(Milestone.RETURNED) > 0) {
         returned.add(releaseOf(build));
       }
     }
-    List<Hash> last = last(builds, Milestone.SAVED);
+    List<Hash> last = new ArrayList<>();
     Lineages lineages = new Lineages(/* isOneService= */ false);
     for (Build build : latestFirst(builds, each -> debuts.getOrDefault(releaseOf(each), 0L))) {
       int places = 1 + forgotten.getOrDefault(Scope.ownerOf(build.fingerprint()), 0);

@@ -110,6 +110,28 @@ class ExpiryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void choose_rollbackAmongBuildsWithNoStamp_sparesTheNewestRelease(boolean isAnotherBuild)
+      throws IOException {
+    Note oldCode = new Note(Note.Kind.CODE, "old", 1);
+    Note named = new Note(Note.Kind.ORDER, "NAMED", 90_000);
+    if (isAnotherBuild) {
+      add("pay", 0, 0, "", oldCode, savedAtS(90), firstSaved(90_000));
+      add("pay", 1, 0, "", oldCode, savedAtS(10));
+    } else {
+      add("pay", 0, 0, "", oldCode, savedAtS(10), named);
+    }
+    Hash between = add("pay", 8, 0, "", new Note(Note.Kind.CODE, "between", 1), savedAtS(20));
+    add("pay", 9, 0, "", new Note(Note.Kind.CODE, "newest", 1), savedAtS(30));
+
+    assertThat(expired("* unused-for 2d")).containsExactly(between.toString());
+  }
+
+  private static Note savedAtS(long atS) {
+    return new Note(Note.Kind.PROGRAM, "Main", atS);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "pay"})
   void choose_oldAotCache_takesNoPlaceAndGoesOnceUnusedForADay(String service) throws IOException {
     Hash newest = add(service, 3, 3, "pay-2");
