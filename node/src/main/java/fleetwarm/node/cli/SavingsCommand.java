@@ -89,8 +89,7 @@ final class SavingsCommand implements Callable<Integer> {
       out.println("No instance has reported. A build of under 100 instances needs --controls.");
     } else {
       builds.forEach(build -> print(rowOf(build, measured), build.notes().repair(), out));
-      Releases.ofSeveral(builds, measured.keySet())
-          .forEach(release -> printTotal(release, measured, out));
+      printTotals(builds, measured, out);
     }
     out.flush();
     return 0;
@@ -126,6 +125,12 @@ final class SavingsCommand implements Callable<Integer> {
         savings.controls(),
         savings.seeders(),
         savings.figures());
+  }
+
+  static void printTotals(
+      List<NodeStatus.Build> builds, Map<Hash, Savings.Build> measured, PrintWriter out) {
+    Releases.ofSeveral(builds, measured.keySet())
+        .forEach(release -> printTotal(release, measured, out));
   }
 
   private static void printTotal(
