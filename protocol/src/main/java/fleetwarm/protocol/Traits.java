@@ -96,9 +96,9 @@ public final class Traits {
     return releaseNamed(values.getOrDefault(NAME, ""));
   }
 
-  /** Stands for a release of this name whose code is not known. */
+  /** Stands for a release of this name whose code is not known. A trait has it as a phrase. */
   public static String releaseNamed(String name) {
-    return " " + Hash.of(name.getBytes(UTF_8)).prefix();
+    return " " + Hash.of(Phrase.of(name).getBytes(UTF_8)).prefix();
   }
 
   /** Whether a {@link #release} is of builds whose fingerprints hold a name. */

@@ -50,7 +50,7 @@ final class Progress {
   }
 
   private static Outcome outcomeOf(Build build) {
-    AutoSeeding stage = AutoSeeding.of(build.notes());
+    AutoSeeding stage = AutoSeeding.orAhead(build.notes());
     if (build.notes().revoked() || stage == AutoSeeding.GIVEN_UP) {
       return Outcome.FAILED;
     }
@@ -60,7 +60,7 @@ final class Progress {
   static String describe(Build build, Map<Hash, Long> seeders) {
     String atWork = " (seeders: " + seeders.getOrDefault(build.fingerprint(), 0L) + ")";
     String stage =
-        switch (AutoSeeding.of(build.notes())) {
+        switch (AutoSeeding.orAhead(build.notes())) {
           case GIVEN_UP -> "has lost too many seeders, so retire it to try again";
           case SEEDING -> "is being seeded" + atWork;
           case RESEEDING -> "is being seeded again" + atWork;

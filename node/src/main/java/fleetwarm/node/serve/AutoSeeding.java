@@ -21,7 +21,17 @@ public enum AutoSeeding {
   NONE;
 
   public static AutoSeeding of(BuildNotes notes) {
-    List<Round> rounds = notes.rounds().stream().map(Round::of).toList();
+    return of(notes, notes.rounds().stream().map(Round::of).toList());
+  }
+
+  /** The same, but done if the nodes choose none because seeders with {@code --seed} have finished. */
+  public static AutoSeeding orAhead(BuildNotes notes) {
+    return notes.rounds().isEmpty() && Contest.isSeededAhead(notes)
+        ? of(notes, List.of(Round.done(1, 0)))
+        : of(notes);
+  }
+
+  private static AutoSeeding of(BuildNotes notes, List<Round> rounds) {
     AutoSeeding stage =
         rounds.stream().map(AutoSeeding::of).min(Comparator.naturalOrder()).orElse(NONE);
     if (stage != DONE) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** A build and cohort that gets seeders of its own, and what the store says of its seeding. */
 record Contest(BuildId build, String cohort) {
@@ -30,27 +31,40 @@ record Contest(BuildId build, String cohort) {
 
   /** A seeder with {@code --seed} makes no bid, but its final note ends the first round. */
   Round noted(BuildNotes notes) {
-    boolean isSeeded =
-        runs(notes).stream()
-            .anyMatch(run -> run.state() == Run.State.SEEDED && run.program().isEmpty());
-    return isSeeded ? Round.done(1, 0) : Round.NONE;
+    return hasFinalNote(notes, cohort) ? Round.done(1, 0) : Round.NONE;
+  }
+
+  /** Whether it has such seeders, and each of their cohorts has a final note. */
+  static boolean isSeededAhead(BuildNotes notes) {
+    List<String> cohorts = seedersRuns(notes).map(Run::cohort).distinct().toList();
+    return !cohorts.isEmpty() && cohorts.stream().allMatch(each -> hasFinalNote(notes, each));
+  }
+
+  private static boolean hasFinalNote(BuildNotes notes, String cohort) {
+    return runs(notes, cohort).stream()
+        .anyMatch(run -> run.state() == Run.State.SEEDED && run.program().isEmpty());
   }
 
   /** Whether it has named seeders, and each has failed or has yet to make good on its evidence. */
   boolean hasOnlyUnfinishedRuns(BuildNotes notes) {
-    List<Run> runs = runs(notes);
+    List<Run> runs = runs(notes, cohort);
     return !runs.isEmpty()
         && runs.stream()
             .allMatch(run -> run.state() != Run.State.SEEDED && !run.detail().isEmpty());
   }
 
-  private List<Run> runs(BuildNotes notes) {
+  private static List<Run> runs(BuildNotes notes, String cohort) {
     Set<Long> turns = new HashSet<>(); // A run's last word comes first.
+    return seedersRuns(notes)
+        .filter(run -> run.cohort().equals(cohort) && turns.add(run.turn()))
+        .toList();
+  }
+
+  private static Stream<Run> seedersRuns(BuildNotes notes) {
     return notes.notes().stream()
         .map(Run::of)
         .filter(Objects::nonNull)
-        .filter(run -> run.turn() != 0 && run.cohort().equals(cohort) && turns.add(run.turn()))
-        .toList();
+        .filter(run -> run.turn() != 0);
   }
 
   /** Notes are counted last, so that one which arrives meanwhile is not taken for code. */

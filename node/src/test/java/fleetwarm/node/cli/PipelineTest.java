@@ -211,6 +211,8 @@ class PipelineTest {
 
     ran(BUILD, BEGUN, State.FAILED);
     assertSeeded("--name=main", "--run=7");
+    assertThat(run("await", "--name=main", "--run=8", "--timeout=0s").err())
+        .contains("no seeder named 'main' with --run 8");
   }
 
   @Test
@@ -424,6 +426,19 @@ class PipelineTest {
   }
 
   @Test
+  void revoke_longestNameWithNoCodeYet_coversItsLaterBuilds() throws Exception {
+    cluster.startAll();
+    String name = "n".repeat(128);
+    try (CacheAdmin admin = cluster.admin()) {
+      admin.save(BUILD, new Note(Note.Kind.NAME, name, 1));
+    }
+    assertThat(run("revoke", "--expect=0", name).out()).contains("every later build named");
+
+    assertThat(isRevokedOnceSaved(2, "bad", name)).isTrue();
+    assertThat(isRevokedOnceSaved(3, "bad", name.substring(1) + "2")).isFalse();
+  }
+
+  @Test
   void revoke_byName_coversALaterBuildFromItsFirstEntryOn() throws Exception {
     cluster.startAll();
     assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
@@ -499,6 +514,24 @@ class PipelineTest {
     assertThat(run("status").out()).containsPattern(kind(1) + " .* 100% ");
     LocalCluster.await("the gauges", () -> !metrics(0).contains("stage=\"seeding"));
     assertThat(metrics(0)).contains("name=\"main\"} 1.0");
+    assertThat(run("reseed", "main").status()).isZero();
+    assertThat(awaitAutomatic().err()).contains("is being seeded again");
+  }
+
+  @Test
+  void await_autoSeedOfABuildThatWasSeededAhead_passesUntilAReseed() throws Exception {
+    cluster.startAll();
+    ran(BUILD, BEGUN, State.SAVING);
+    assertThat(awaitAutomatic().status()).isEqualTo(1);
+
+    ran(BUILD, BEGUN, State.SEEDED);
+    assertThat(awaitAutomatic().out()).contains("is seeded");
+
+    Run travel = new Run("main", "travel", BEGUN.turn(), "1", "", State.WAITING, "a test");
+    ran(BUILD, travel, State.FAILED);
+    assertThat(awaitAutomatic().status()).isEqualTo(1);
+
+    ran(BUILD, travel, State.SEEDED);
     assertThat(run("reseed", "main").status()).isZero();
     assertThat(awaitAutomatic().err()).contains("is being seeded again");
   }
