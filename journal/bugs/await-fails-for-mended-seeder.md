@@ -10,4 +10,4 @@
 
 **Cost.** `await` tells of a seeder that cannot seed 10 s later.
 
-**Test.** `faults/seeding/await-fails-for-mended-seeder`.
+**Test.** `faults/seeding/await-passes-before-a-late-seeder`, since `await` [needs a run](../a-record-for-each-build.md). Until then it was `await-fails-for-mended-seeder`.

@@ -10,4 +10,4 @@
 
 **Cost.** `await` takes 10 s more. A seeder that needs longer than that to start is still missed, unless the name is new.
 
-**Test.** `faults/seeding/await-passes-for-old-fingerprint`.
+**Test.** `faults/seeding/await-passes-before-a-late-seeder`, since `await` [needs a run](../a-record-for-each-build.md). Until then it was `await-passes-for-old-fingerprint`.

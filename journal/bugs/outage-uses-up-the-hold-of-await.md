@@ -10,4 +10,4 @@
 
 **Cost.** Without `--run`, up to 10 s more after an outage.
 
-**Test.** `faults/seeding/outage-uses-up-the-hold-of-await`
+**Test.** `faults/seeding/await-passes-before-a-late-seeder`, since `await` [needs a run](../a-record-for-each-build.md). Until then it was `outage-uses-up-the-hold-of-await`

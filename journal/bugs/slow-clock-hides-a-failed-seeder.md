@@ -10,4 +10,4 @@
 
 **Cost.** None is known. It was not timed.
 
-**Test.** `faults/seeding/slow-clock-hides-a-failed-seeder`
+**Test.** `faults/seeding/await-passes-before-a-late-seeder`, since `await` [needs a run](../a-record-for-each-build.md). Until then it was `slow-clock-hides-a-failed-seeder`
