@@ -24,7 +24,7 @@ public enum AutoSeeding {
     return of(notes, notes.rounds().stream().map(Round::of).toList());
   }
 
-  /** The same, but done if the nodes choose none because seeders with {@code --seed} have finished. */
+  /** The same, but done if seeders with {@code --seed} have finished, so that none is chosen. */
   public static AutoSeeding orAhead(BuildNotes notes) {
     return notes.rounds().isEmpty() && Contest.isSeededAhead(notes)
         ? of(notes, List.of(Round.done(1, 0)))
