@@ -35,7 +35,10 @@ The runs above relied on [the wait of a deep thread](handing-over.md#a-rare-desc
 | **C1's code reports each 32nd call** | None stays | Chosen. It needs no graph, as it looks at the stack itself. |
 
 We had first rejected the last, since C2 takes a profile of 32 calls for none and would not inline the cycle. But that limit is a flag, `ProfileMaturityPercentage`, which the first such wait sets to 0. It stays so, as several threads may wait at once.
-Methods that ran only inlined get C1's code at the hand-over too, so that they have a profile by then. By arithmetic, 32 levels of about 500 small methods fill the second half of a doubled stack. We ran only rings of 61.
+Methods that ran only inlined get C1's code at the hand-over too, so that they have a profile by then.
+
+No fixed number of calls is enough. A testing model overflowed the stack with a ring of 1,000 small methods, and with one of 300 whose frames are large in C1's code. So that code now compares the stack's depth at its entry, in five instructions (`DepthChecks`). With a quarter in use, it rounds its counter up and so reports at once.
+A report at each call whatever the depth would cost a call into the VM each time, and the graph would miss handles again.
 
 With that, one instance of payments went from 102.6% of plain `java` to **100.7%**, and kept one piece of shared code. Its seeder had seen its kind of traffic. The hand-over took about 380 s of one busy core, 41 of them the compilers', which is half as much again as in the table.
 Two earlier runs ended after about 290 CPU seconds, amid the hand-over, and were at 91% then.

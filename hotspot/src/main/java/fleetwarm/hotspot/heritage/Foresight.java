@@ -1,15 +1,14 @@
 package fleetwarm.hotspot.heritage;
 
 import fleetwarm.hotspot.jdk.Description.Hook;
-import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
 
 /** The hooks by which C2 decides as it did in the last release, though it starts much sooner. */
@@ -70,7 +69,7 @@ final class Foresight {
     Label bySize = p.label();
     Label known = p.label();
     Word callee = p.load(p.argument(0), Unpublished.CI_SUBJECT);
-    Word compiled = compiledMethod(p);
+    Word compiled = VmCompilers.methodAtHand(p);
     p.jumpIfZero(Marks.of(p, compiled, Marks.FRUGAL), usual);
     Word body = p.load(callee, VmTables.offset("Method::_constMethod"));
     Word bytecodes = p.load(body, VmTables.offset("ConstMethod::_code_size"), 2);
@@ -86,11 +85,5 @@ final class Foresight {
     p.mark(known);
     p.give(bytes);
     return p.finish();
-  }
-
-  private static Word compiledMethod(Procedure p) {
-    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
-    Word task = p.load(p.load(thread, Unpublished.COMPILER_THREAD_ENV), Unpublished.ENV_TASK);
-    return p.load(task, VmTables.offset("CompileTask::_method"));
   }
 }

@@ -32,18 +32,14 @@ public final class Descents {
   static final int HANDED_OVER = 1 << 26;
   private static final int HAD_LARGE_FRAME = 1 << 25;
 
-  /** A thread is deep in its stack if it uses more than one part in 2 to this power. */
+  /**
+   * A thread is deep in its stack if it uses more than one part in 2 to this power. {@link
+   * DepthChecks} has the same limit.
+   */
   private static final int DEEP_SHIFT = 2;
 
   /** The same after a hand-over. */
   private static final int DEEP_SHIFT_AFTER_HAND_OVER = 4;
-
-  /**
-   * C1's code from a hand-over reports once in so many calls. No more levels of a deep recursion
-   * get its frames, so the second half of a doubled stack holds those of a cycle of hundreds of
-   * methods.
-   */
-  private static final int CALLS_PER_REPORT_AFTER_HAND_OVER = 32;
 
   /**
    * A method recurs if it has so many frames among so many of the newest bytes. A recursion with
@@ -85,6 +81,7 @@ public final class Descents {
       Reports.OF_INTERPRETER.add(hearing(Reports.OF_INTERPRETER));
       Reports.OF_C1.add(hearing(Reports.OF_C1));
       new Detours().redirect(Hook.COUNTER_OF_C1, reportingInTime());
+      DepthChecks.install();
       areWatched = true;
     } catch (UnsupportedJvm builtOtherwise) {
       // A hook that is in place does no harm.
@@ -148,7 +145,7 @@ public final class Descents {
     p.jumpUnlessZero(p.low(p.argument(6), 1), usual); // The counter of a loop.
     Word method = p.load(p.argument(2), Unpublished.CI_SUBJECT);
     Label bySize = p.label();
-    Word sooner = Word.of(CALLS_PER_REPORT_AFTER_HAND_OVER - 1);
+    Word sooner = Word.of(DepthChecks.CALLS_PER_REPORT - 1);
     p.jumpIfZero(flagOf(p, method, HANDED_OVER), bySize);
     p.set(p.argument(4), p.lesser(p.low(p.argument(4), 4), sooner));
     p.mark(bySize);
@@ -179,8 +176,17 @@ public final class Descents {
     p.jumpIfZero(flagOf(p, method, WAS_SHARED), usual);
     jumpIfShallow(p, method, thread, usual);
     jumpIfC2MayNotFit(p, method, usual);
+    Label wait = p.label();
+    Label ifItRecurs = p.label();
+    p.jumpIfZero(flagOf(p, method, HANDED_OVER), ifItRecurs);
+    jumpIfUsesLess(p, thread, DEEP_SHIFT, ifItRecurs);
+    // The next few levels may not fit, so there is no time to tell whether it is a recursion.
+    DepthChecks.correctCount(p, method);
+    p.jump(wait);
+    p.mark(ifItRecurs);
     jumpUnlessItRecurs(p, method, p.argument(5), thread, usual);
 
+    p.mark(wait);
     Word waits = p.variable(Word.of(MOST_WAITS));
     Label tooLong = p.label();
     Label ask = p.label();
@@ -238,14 +244,17 @@ public final class Descents {
   }
 
   private static void jumpIfShallow(Procedure p, Word method, Word thread, Label shallow) {
+    jumpIfUsesLess(p, thread, DEEP_SHIFT_AFTER_HAND_OVER, shallow);
     Label deep = p.label();
+    p.jumpUnlessZero(flagOf(p, method, HANDED_OVER), deep);
+    jumpIfUsesLess(p, thread, DEEP_SHIFT, shallow);
+    p.mark(deep);
+  }
+
+  private static void jumpIfUsesLess(Procedure p, Word thread, int shift, Label target) {
     Word base = p.load(thread, VmTables.offset("JavaThread::_stack_base"));
     Word size = p.load(thread, VmTables.offset("JavaThread::_stack_size"));
-    Word used = p.subtract(base, p.buffer(0));
-    p.jumpIf(used, Test.NOT_BELOW, p.shift(size, -DEEP_SHIFT), deep);
-    p.jumpIfZero(flagOf(p, method, HANDED_OVER), shallow);
-    p.jumpIf(used, Test.BELOW, p.shift(size, -DEEP_SHIFT_AFTER_HAND_OVER), shallow);
-    p.mark(deep);
+    p.jumpIf(p.subtract(base, p.buffer(0)), Test.BELOW, p.shift(size, -shift), target);
   }
 
   /**

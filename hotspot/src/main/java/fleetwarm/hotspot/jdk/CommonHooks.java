@@ -63,6 +63,10 @@ public class CommonHooks {
   public static final String COUNTER_OF_C1 =
       "_ZN12LIRGenerator28increment_event_counter_implEP12CodeEmitInfoP8ciMethod7LIR_Opriibb"
           + " _ZN12LIRGenerator23increment_event_counterE";
+  public static final String FRAME_OF_C1 =
+      "_ZN17C1_MacroAssembler11build_frameEii"
+          + " _ZN13LIR_Assembler11build_frameE"
+          + " <_ZN13LIR_Assembler8emit_op0E";
   public static final String LINKING =
       "_ZN13InstanceKlass15link_class_implEP10JavaThread"
           + " _ZN13InstanceKlass10link_classE"

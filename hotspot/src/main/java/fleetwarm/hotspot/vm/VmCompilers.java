@@ -8,6 +8,7 @@ import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.VmTables;
 
 /** Asks the JVM's own compilers for code. */
 public final class VmCompilers {
@@ -59,5 +60,12 @@ public final class VmCompilers {
     request(vm.code, vm.handleOf(vm.a), vm.b, vm.thread);
     vm.clearException();
     return vm.finish();
+  }
+
+  /** For a hook in a compiler's thread: the method that it is compiling. */
+  public static Word methodAtHand(Procedure p) {
+    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word task = p.load(p.load(thread, Unpublished.COMPILER_THREAD_ENV), Unpublished.ENV_TASK);
+    return p.load(task, VmTables.offset("CompileTask::_method"));
   }
 }
