@@ -18,7 +18,7 @@ final class JvmListing {
    * Only on the stock JVM does a routine's name end with its loader, or a build have a heat map.
    */
   static boolean isFor(String routine) {
-    return routine.matches("(?s).*\\)\\S+ in .+|heat map");
+    return routine.matches("(?s).*\\)\\S+ in .+|heat map|hot code to come");
   }
 
   @SuppressWarnings("unchecked")

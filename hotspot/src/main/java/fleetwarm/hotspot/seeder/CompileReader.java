@@ -76,6 +76,9 @@ final class CompileReader implements Runnable {
   /** See {@link CompilePlan#lacksCallers}. It stays so if the thread ends. */
   volatile boolean lacksCallers;
 
+  /** Whether C2 has waited for profiles, and has since had all that is hot. */
+  volatile boolean isThrough;
+
   /** Whether C2 has compiled a method that is not the JDK's. */
   volatile boolean sawServiceCode;
 
@@ -260,7 +263,8 @@ final class CompileReader implements Runnable {
     profiling.inherit(session, plan);
     plan.advance(jitOf(session), profiling.phase(), System.nanoTime(), CpuTime.ofProcessNs());
     profiling.reserveC2(plan.reservesC2());
-    if (heir.hasWaited() && plan.stage().hasHadAllHot() && !isCutShort) {
+    isThrough = heir.hasWaited() && plan.stage().hasHadAllHot() && !isCutShort;
+    if (isThrough) {
       profileWriter.writeIfBetter(session.vm, session.capturer, heir, plan.stage() == Stage.DONE);
     }
     if (stage.lacksHotCode() && plan.stage().hasHadAllHot()) {

@@ -138,9 +138,7 @@ public final class Seeder implements Role, Observer<World> {
     // Read first, so that the entries of that drain are published by the time it counts.
     boolean isDrained = askedToDrain && !reader.drains;
     boolean lacksCallers = reader.lacksCallers;
-    if (lacksCallers
-        && !owesMap
-        && sharing.bestGrade(sharing.number(HeatMap.ROUTINE)) == Grade.NONE) {
+    if (lacksCallers && !owesMap && !isInCache(HeatMap.ROUTINE)) {
       owesMap = true;
       publish(HeatMap.ANNOUNCEMENT, new HeatMap(), nowNs);
     }
@@ -149,9 +147,8 @@ public final class Seeder implements Role, Observer<World> {
     }
     if (owesMap && !lacksCallers) {
       owesMap = false;
-      if (!publishMap(/* isLast= */ true, nowNs)) {
-        publish(HeatMap.ROUTINE, new HeatMap(), nowNs);
-      }
+      publishMap(/* isLast= */ true, nowNs);
+      endAnnouncement(nowNs);
     }
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
@@ -163,6 +160,9 @@ public final class Seeder implements Role, Observer<World> {
       if (thread.isAlive() && !reader.isFinishing()) {
         publishMap(/* isLast= */ isDrained && !hasLastMap, nowNs);
         hasLastMap |= isDrained;
+        if (isDrained || reader.isThrough) {
+          endAnnouncement(nowNs);
+        }
         if (sharing.startOverIfRetired()) {
           startOver();
         } else {
@@ -245,14 +245,23 @@ public final class Seeder implements Role, Observer<World> {
     survey.add(finished.compileId(), finished.entry().image().symbols()[0]);
   }
 
-  /** Tells whether one was due. */
-  private boolean publishMap(boolean isLast, long nowNs) {
+  private boolean isInCache(String routine) {
+    return sharing.bestGrade(sharing.number(routine)) != Grade.NONE;
+  }
+
+  /** Its own, or that of a seeder that was stopped. A small service never gets a real map. */
+  private void endAnnouncement(long nowNs) {
+    if (isInCache(HeatMap.ANNOUNCEMENT) && !isInCache(HeatMap.ROUTINE)) {
+      publish(HeatMap.ROUTINE, new HeatMap(), nowNs);
+    }
+  }
+
+  private void publishMap(boolean isLast, long nowNs) {
     HeatMap map = owesMap ? null : survey.draw(isLast);
     if (map != null) {
       reader.profileWriter.hear(map);
       publish(HeatMap.ROUTINE, map, nowNs);
     }
-    return map != null;
   }
 
   /** It comes first in a pack, as it says when and where the code is to go in. */
@@ -287,14 +296,15 @@ public final class Seeder implements Role, Observer<World> {
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
     publishMap(/* isLast= */ true, System.nanoTime());
+    boolean hasFailed = !succeeds && !ending.isSignalled();
+    boolean isComplete =
+        !hasFailed && reader.complete && !reader.isCutShort && reader.sawServiceCode;
+    if (isComplete) {
+      endAnnouncement(System.nanoTime());
+    }
     long savingNs = System.nanoTime();
     String problem = save(savingNs);
-    boolean hasFailed = !succeeds && !ending.isSignalled();
-    if (!hasFailed
-        && reader.complete
-        && !reader.isCutShort
-        && reader.sawServiceCode
-        && isAllSaved()) {
+    if (isComplete && isAllSaved()) {
       standing.completed();
     }
     if (!problem.isEmpty()) {
