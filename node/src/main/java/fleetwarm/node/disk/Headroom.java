@@ -24,7 +24,8 @@ final class Headroom {
 
   static final long MAX_BALLAST_BYTES = 192 << 20;
 
-  private static final long ROOMY_BYTES = 4L << 30;
+  /** A disk with so much free takes bursts. */
+  static final long ROOMY_BYTES = 4L << 30;
 
   /** RocksDB may flush a write buffer somewhat before it is full. */
   private static final long FLUSH_DUE_BYTES = Tuning.WRITE_BUFFER_BYTES / 4 * 3;
@@ -41,11 +42,13 @@ final class Headroom {
   private final RocksDB db;
   private final Ballast ballast;
   private final SpareFiles spares;
+  private final long roomyBytes;
   private volatile boolean compacts;
   private boolean takesBursts;
   private boolean growsTables;
 
-  Headroom(RocksDB db, Options options, Ballast ballast, SpareFiles spares) {
+  Headroom(RocksDB db, Options options, Ballast ballast, SpareFiles spares, long roomyBytes) {
+    this.roomyBytes = roomyBytes;
     this.spares = spares;
     compacts = !options.disableAutoCompactions();
     this.db = db;
@@ -124,7 +127,7 @@ final class Headroom {
       set(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(!fits));
       compacts = fits;
     }
-    allowBursts(freeBytes >= ROOMY_BYTES && storeBytes >= LARGE_STORE_BYTES);
+    allowBursts(freeBytes >= roomyBytes && storeBytes >= LARGE_STORE_BYTES);
     if (!growsTables && takesBursts && storeBytes >= MANY_TABLES_BYTES) {
       // They double with each level, and are of 64 MiB from about 32 GB on.
       set(MutableColumnFamilyOptions.builder().setTargetFileSizeMultiplier(2));

@@ -92,16 +92,16 @@ public final class RocksDisk implements Disk, AutoCloseable {
   /** The caller may watch {@code waits}, also while the store opens. */
   public RocksDisk(Path path, Executor replicaThread, Consumer<String> log, Waits waits)
       throws IOException {
-    this(path, replicaThread, log, waits, SCRUB_AT_START_MS);
+    this(path, replicaThread, log, waits, SCRUB_AT_START_MS, Headroom.ROOMY_BYTES);
   }
 
   RocksDisk(Path path, Executor replicaThread, Consumer<String> log, long scrubMs)
       throws IOException {
-    this(path, replicaThread, log, new Waits(), scrubMs);
+    this(path, replicaThread, log, new Waits(), scrubMs, Headroom.ROOMY_BYTES);
   }
 
-  private RocksDisk(
-      Path path, Executor replicaThread, Consumer<String> log, Waits waits, long scrubMs)
+  RocksDisk(
+      Path path, Executor replicaThread, Consumer<String> log, Waits waits, long scrubMs, long roomyBytes)
       throws IOException {
     this.waits = waits;
     this.replicaThread = replicaThread;
@@ -122,7 +122,7 @@ public final class RocksDisk implements Disk, AutoCloseable {
       Opened opened = openOrReplace(tuning.options, scrubMs);
       db = opened.db();
       scrubber = opened.scrubber();
-      headroom = new Headroom(db, tuning.options, ballast, spares);
+      headroom = new Headroom(db, tuning.options, ballast, spares, roomyBytes);
       flusher = new Flusher(db, headroom);
       mark = new CommitMark(db, folder.store());
       lockKey = DataFolder.keyOf(folder.store().resolve("LOCK"));

@@ -297,16 +297,25 @@ class RocksDiskTest {
     }
   }
 
+  /** A roomy disk would take the commits as a burst, which the next test is about. */
   @Test
   void commit_manyThatDoNotCompress_neverTakeMoreThanTheReserveBeyondTheirSize() throws Exception {
     long excess = 0;
-    try (RocksDisk disk = open()) {
+    try (RocksDisk disk =
+        new RocksDisk(
+            folder, Runnable::run, log::add, new Waits(), 0, /* roomyBytes= */ Long.MAX_VALUE)) {
       for (long mebibytes = 2; mebibytes <= Integer.getInteger("mebibytes", 600); mebibytes += 2) {
         fill(disk, 1, 2);
         excess = Math.max(excess, storeBytes() - (mebibytes << 20));
       }
     }
     assertThat(excess).isLessThan(Quotas.RESERVE_BYTES / 2);
+  }
+
+  @Test
+  void roomyDisk_holdsTheLargestBurstAndItsCompactionBesideTheReserve() {
+    assertThat(Headroom.ROOMY_BYTES - 2 * Tuning.BURST_TABLES * Tuning.WRITE_BUFFER_BYTES)
+        .isGreaterThanOrEqualTo(Quotas.RESERVE_BYTES);
   }
 
   @Test
