@@ -55,7 +55,7 @@ At 400 GB there would be about 35,000 tables, and by extrapolation a commit woul
 | inotify, with the whole look as its fallback (chosen) | See below. |
 | Tables that double with each level, from 2 GiB on (chosen as well) | In the model, 2,794 tables at 60 GB in place of 8,767. Each byte is written 6.8 times in place of 5.8, and the largest compaction is 155 MB in place of 76. |
 
-The two objections to inotify above have answers. Only a store of 128 tables takes a watch, and one that gets none looks at everything, as before. And it looks at everything every 10 s, for what the kernel does not hear of.
+The two objections to inotify above have answers. Only a store of 128 tables takes a watch, and one that gets none looks at everything, as before. And it looks at everything every 10 s, for what the kernel does not hear of. If it then finds a table with a link, as after `cp -al`, it does without the watch until none has one.
 
 Java gets the kernel's news on a thread of its own, so they come late. Each commit therefore makes a file with a new name, and waits to hear of that. It still reads the logs. It reads the rest only if `CURRENT`, the manifest or a listed table is among the news, or the news are incomplete.
 

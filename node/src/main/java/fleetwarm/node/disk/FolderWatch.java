@@ -51,6 +51,16 @@ final class FolderWatch implements AutoCloseable {
     return null;
   }
 
+  /** Whether the file has another name, by which it could be changed unheard. */
+  boolean isLinked(String name) {
+    Path file = folder.resolve(name);
+    try {
+      return Files.isSymbolicLink(file) || (int) Files.getAttribute(file, "unix:nlink") > 1;
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
   private WatchService watch() throws IOException {
     WatchService opened = folder.getFileSystem().newWatchService();
     try {

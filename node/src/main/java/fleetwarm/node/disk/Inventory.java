@@ -63,6 +63,7 @@ final class Inventory implements AutoCloseable {
   private Manifest listed = new Manifest("", 0);
   private boolean hasMissedAWrite;
   private boolean wasFlawless;
+  private boolean hasLinks;
   private long wholeLookNs;
 
   Inventory(RocksDB db, Path store) {
@@ -78,8 +79,9 @@ final class Inventory implements AutoCloseable {
    */
   @Nullable Flaw findFlaw(boolean hasWritten) throws RocksDBException {
     // The watch keeps what it has heard while it is not asked.
-    Set<String> changed = tableBytes.size() >= WATCHED_TABLES ? watch.changes() : null;
-    if (!wasFlawless || System.nanoTime() - wholeLookNs >= WHOLE_LOOK_INTERVAL_NS) {
+    Set<String> changed = isLarge() && !hasLinks ? watch.changes() : null;
+    boolean isWholeLook = !wasFlawless || System.nanoTime() - wholeLookNs >= WHOLE_LOOK_INTERVAL_NS;
+    if (isWholeLook) {
       changed = null;
       wholeLookNs = System.nanoTime();
     }
@@ -90,7 +92,14 @@ final class Inventory implements AutoCloseable {
       flaw = findFlawInTheRest();
     }
     wasFlawless = flaw == null;
+    if (isWholeLook && wasFlawless) {
+      hasLinks = isLarge() && tableBytes.keySet().stream().anyMatch(watch::isLinked);
+    }
     return flaw;
+  }
+
+  private boolean isLarge() {
+    return tableBytes.size() >= WATCHED_TABLES;
   }
 
   /** RocksDB's own changes count too, as each of them replaces {@code CURRENT}. */

@@ -81,6 +81,25 @@ class InventoryTest {
     assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findFlaw_tableCutByItsNameInAnotherFolder_findsIt(boolean isMoved, @TempDir Path other)
+      throws Exception {
+    makeWatched();
+    Path table = newest(".sst");
+    Path twin = other.resolve("twin");
+    if (isMoved) {
+      Files.createSymbolicLink(table, Files.move(table, twin));
+    } else {
+      Files.createLink(twin, table);
+    }
+    inventory.close();
+    inventory = new Inventory(db, store);
+    beginWatching();
+    spoil(twin, "cut");
+    assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
+  }
+
   @Test
   void findFlaw_watchedStoreWritesToNewLogs_findsNone() throws Exception {
     makeWatched();
@@ -102,6 +121,10 @@ class InventoryTest {
       db.compactFiles(tiny, List.of(newest(".sst").toString()), 6, -1, null);
     }
     assertThat(db.getLiveFilesMetaData()).hasSizeGreaterThanOrEqualTo(Inventory.WATCHED_TABLES);
+    beginWatching();
+  }
+
+  private void beginWatching() throws RocksDBException {
     for (int look = 0; look < 3; look++) {
       assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNull();
     }
