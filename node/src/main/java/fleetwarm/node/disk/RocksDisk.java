@@ -101,7 +101,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
   }
 
   RocksDisk(
-      Path path, Executor replicaThread, Consumer<String> log, Waits waits, long scrubMs, long roomyBytes)
+      Path path,
+      Executor replicaThread,
+      Consumer<String> log,
+      Waits waits,
+      long scrubMs,
+      long roomyBytes)
       throws IOException {
     this.waits = waits;
     this.replicaThread = replicaThread;
