@@ -94,7 +94,7 @@ No start waited. Its core was busy throughout, so the way to gain is to give eac
 - **Seeding is slow, and is repeated.** Each of 13 seeders compiled about 5,000 methods for two builds that differ in one literal, and 29% of those compiles were dropped because another seeder had published the method. None was done when its load fell to 100 requests a second at 145 s, and `status` still showed 0% seeded ten minutes later. The last publishes came when they were stopped.
 - **The last packs** were those of starts in the outage, or cut off from a majority.
 - **The slow late starts were on busy hosts.** They compiled no more than the others, but lost their core for 25 to 28 s of their 145, where the mean is 13. Eight of the first release's 18 were on one machine.
-- **The nodes write far more than they store.** They hold 190 MB each after a release, and wrote 20 GB in all. After the next release's seeding had levelled off, they still wrote 24 MB a second. A power loss cut their stored packs short, and they built them again.
+- **The nodes write far more than they store.** They hold 190 MB each after a release, and wrote 20 GB in all. After the next release's seeding had levelled off, they still wrote 24 MB a second, [mostly for the recorder's retirements](reviews/large-stores-and-packs.md#why-the-nodes-wrote-so-much). A power loss cut their stored packs short, and they built them again.
 
 ## The seeded herd beside lone starts
 
