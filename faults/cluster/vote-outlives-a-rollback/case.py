@@ -2,12 +2,20 @@ import contextlib
 import signal
 import subprocess
 import time
+from pathlib import Path
 
-from rig import HERE, Clients, Rig, case, could_not_run, fingerprint
+from rig import HERE, JAVA, NEAR, Clients, Rig, case, could_not_run, fingerprint
 
 
 def old_launcher():
     return subprocess.check_output([HERE.parent / "release", "e0f0cbc"], text=True).strip()
+
+
+def publish_as_old(r, old, build):
+    """Today's clients do not talk to its nodes."""
+    program = "-cp", Path(old).parent / "lib/instance.jar", Path(__file__).with_name("OldPublisher.java")
+    said = subprocess.check_output([JAVA, *program, r.cache(NEAR, None), r.key, fingerprint(build)], text=True)
+    assert said.strip() == "SAVED", said
 
 
 def trial(r, c, old, build, retire):
@@ -25,9 +33,9 @@ def trial(r, c, old, build, retire):
     r.disk(2)
     r.cli = old
     r.restart(*r.members)
-    r.cli = new
-    (digest,) = c("publish", build, "later", 1, 100)
+    publish_as_old(r, old, build)
     assert r.admin("pin", fingerprint(build)).returncode == 0
+    r.cli = new
     print("  on e0f0cbc, an entry is saved and the build is pinned")
 
     readies = []
@@ -42,7 +50,8 @@ def trial(r, c, old, build, retire):
         readies.append(r.get(slot, "/ready")[1].strip())
     r.ready(*r.members)
     time.sleep(2)
-    kept = digest in c("fetch", build, digest, 10_000)
+    _outcome, _ms, *digests = c("fetch", build, "later", 10_000)
+    kept = len(digests) == 1
     print("  expected: each upgraded node gets ready, and the entry is there")
     print(f"  got:      {readies}, {kept}")
     return kept and readies == ["ready"] * 3
