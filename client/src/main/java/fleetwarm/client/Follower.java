@@ -86,10 +86,13 @@ final class Follower implements Runnable {
     if (following.wantsTheMembers()) {
       network.directory.learnSoonIfDue();
     }
-    Place used = following.server() < 0 ? null : links.all().get(following.server()).place;
-    if (links.renew(used != null ? used.exactly() : network.approach.nearest())) {
-      nodes = new SocketNodes(links.all());
-      following.turnTo(nodes, links.all().get(0).place.equals(used), System.nanoTime());
+    Place used = following.server() < 0 ? null : nodes.links.get(following.server()).place;
+    links.renew(used != null ? used.exactly() : network.approach.nearest());
+    // If a full heap cuts this short, the next request does it again.
+    if (!links.all().equals(nodes.links)) {
+      SocketNodes others = new SocketNodes(links.all());
+      following.turnTo(others, others.links.get(0).place.equals(used), System.nanoTime());
+      nodes = others;
     }
   }
 }

@@ -159,8 +159,8 @@ public final class Following {
   /** Goes on with other nodes, in a pause. The one that served it is their first, if it is one. */
   void turnTo(Nodes others, boolean staysConnected, long nowNs) {
     side.close();
-    nodes = others;
     pace = new Pace(others.size(), nowNs);
+    nodes = others;
     node = 0;
     failures = 0;
     isConnected = staysConnected;
