@@ -17,6 +17,12 @@ final class SocketNodes implements Nodes {
   /** While two requests are under way, the driver waits so long for each in turn. */
   private static final long TURN_NS = 10_000_000;
 
+  /** Only a slow receiver or a relay makes one turn of the main download take so long. */
+  private static final long LONG_TURN_NS = 150_000_000;
+
+  /** After a long turn, a side poll has the driver to itself for half as long, and at most this. */
+  private static final long SIDE_TURN_NS = 400_000_000;
+
   final List<Link> links;
 
   private final Network network;
@@ -26,6 +32,9 @@ final class SocketNodes implements Nodes {
   private @Nullable SocketExchange unsentPoll;
   private @Nullable SocketNodes side;
   private boolean isRacing;
+  private boolean wasMainsTurn;
+  private long mainSinceNs;
+  private long sideUntilNs = System.nanoTime();
 
   SocketNodes(List<Link> links) {
     this(links, new LinkedBlockingQueue<>());
@@ -42,7 +51,13 @@ final class SocketNodes implements Nodes {
   void work(long wakeNs, @Nullable RelayReader relay) throws InterruptedException {
     SocketExchange main = reading();
     SocketExchange other = side == null ? null : side.reading();
-    long waitNs = wakeNs - System.nanoTime();
+    long nowNs = System.nanoTime();
+    long waitNs = wakeNs - nowNs;
+    boolean isSideBusy = other != null || (side != null && side.isRacing);
+    if (waitNs > 0 && sideTurnLeftNs(nowNs) > 0 && isSideBusy) {
+      main = null;
+      waitNs = Math.min(waitNs, sideUntilNs - nowNs);
+    }
     if (unsentPoll != null) {
       SocketExchange poll = unsentPoll;
       unsentPoll = null;
@@ -50,12 +65,13 @@ final class SocketNodes implements Nodes {
     } else if (waitNs > 0 && main == null && other == null) {
       var unused = events.poll(waitNs, TimeUnit.NANOSECONDS);
     } else if (waitNs > 0) {
-      boolean isShared =
-          isRacing || (side != null && side.isRacing) || (main != null && other != null);
+      boolean isShared = isRacing || (main != null && isSideBusy);
       waitNs = isShared ? Math.min(waitNs, TURN_NS) : waitNs;
       if (other != null) {
         other.read(waitNs);
       }
+      wasMainsTurn = main != null;
+      mainSinceNs = nowNs;
       if (main != null && (relay == null || !relay.read(main))) {
         main.read(waitNs);
       }
@@ -67,6 +83,16 @@ final class SocketNodes implements Nodes {
     if (side != null) {
       side.look();
     }
+  }
+
+  /** Otherwise each step of a side poll would wait for one more long turn. */
+  private long sideTurnLeftNs(long nowNs) {
+    long tookNs = nowNs - mainSinceNs;
+    if (wasMainsTurn && tookNs > LONG_TURN_NS) {
+      sideUntilNs = nowNs + Math.min(tookNs / 2, SIDE_TURN_NS);
+    }
+    wasMainsTurn = false;
+    return sideUntilNs - nowNs;
   }
 
   private void look() {

@@ -258,6 +258,9 @@ final class FakeNode implements AutoCloseable {
 
   private synchronized List<SealedSegment> segmentsAfter(Request.Follow follow)
       throws InterruptedException {
+    if (follow.cursor().looksBack()) {
+      return List.of(); // Or a side poll would bring the whole pack again.
+    }
     long chain = follow.cursor().chain();
     int next = segments.stream().map(SealedSegment::chain).toList().indexOf(chain) + 1;
     long deadlineNs = Clock.after(Math.min(follow.waitMs(), Heartbeat.INTERVAL_MS));
