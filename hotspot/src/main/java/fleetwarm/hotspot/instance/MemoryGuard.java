@@ -41,8 +41,8 @@ final class MemoryGuard {
     }
     long left = limit.room();
     boolean runsOut = room.isRunningOut(left);
-    if (left < SeedingRoom.RESERVE_BYTES && CompileSize.hasLongOne() && runsOut) {
-      CompileSize.giveUp();
+    if (left < SeedingRoom.RESERVE_BYTES && CompileSize.OF_C2.hasLongOne() && runsOut) {
+      CompileSize.OF_C2.giveUp();
     }
     if (runsOut
         || leftovers.havePiledUp(nowNs)

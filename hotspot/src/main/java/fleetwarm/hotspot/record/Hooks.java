@@ -76,8 +76,8 @@ final class Hooks {
 
     requireUse(Symbols.find(Unexported.CI_ENV_COMPILE_ID), LOAD_FIELD | Unpublished.ENV_TASK << 24);
     compileInBackground();
-    long next = Holds.aroundCompiles(CompileSize.watching(Detours.callee(Hook.NEXT_TASK)), open);
-    detours.redirect(Hook.NEXT_TASK, LargeCompiles.endingTurns(next, key));
+    long next = Holds.aroundCompiles(Detours.callee(Hook.NEXT_TASK), open);
+    detours.redirect(Hook.NEXT_TASK, ending(next));
     new Corrections(detours, key).install();
     markClassBases();
     noteLookalikes();
@@ -105,6 +105,19 @@ final class Hooks {
     p.set(p.argument(VmCompilers.AFTER_REASON), Word.ZERO);
     p.passTo(original);
     detours.redirect(Hook.QUEUED_COMPILE, p.finish());
+  }
+
+  /** A compile is over when its thread comes for the next task. */
+  private long ending(long takeTask) {
+    Procedure p = new Procedure();
+    Label go = p.label();
+    Word trace = p.call(GET, key);
+    p.jumpIfZero(trace, go);
+    CompileSize.end(p, trace);
+    LargeCompiles.endTurn(p, trace);
+    p.mark(go);
+    p.passTo(takeTask);
+    return p.finish();
   }
 
   /** Notes each instruction that C2 parses. It leaves out those that the profile never saw. */
@@ -139,6 +152,7 @@ final class Hooks {
       p.store(environment, Unpublished.ENV_LISTS_INLINED, Word.ONE, 1);
     }
     BlindBets.avoid(p, compile, method);
+    CompileSize.OF_C2.begin(p, trace);
     p.mark(same);
 
     append(p, trace, Trace.STEP_COUNT, method, p.load(parser, Unpublished.PARSE_BCI, 4));

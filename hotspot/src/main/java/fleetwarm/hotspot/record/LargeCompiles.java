@@ -44,17 +44,12 @@ public final class LargeCompiles {
     p.mark(done);
   }
 
-  /** Assembles a stand-in for the function with which a compiler's thread takes its next task. */
-  static long endingTurns(long takeTask, Word key) {
-    Procedure p = new Procedure();
-    Label go = p.label();
-    Word trace = p.call(Hooks.GET, key);
-    p.jumpIfZero(trace, go);
-    p.jumpIfZero(p.load(trace, Trace.HAS_TURN), go);
+  /** For the hook between two compiles. */
+  static void endTurn(Procedure p, Word trace) {
+    Label done = p.label();
+    p.jumpIfZero(p.load(trace, Trace.HAS_TURN), done);
     p.store(trace, Trace.HAS_TURN, Word.ZERO);
     p.store(Word.of(TAKEN), 0, Word.ZERO, 4);
-    p.mark(go);
-    p.passTo(takeTask);
-    return p.finish();
+    p.mark(done);
   }
 }

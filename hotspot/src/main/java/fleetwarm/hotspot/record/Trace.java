@@ -45,8 +45,11 @@ final class Trace {
   /** Not 0 if it has the turn of {@link LargeCompiles}. */
   static final int HAS_TURN = 168;
 
+  /** Where {@link CompileSize} counts the compile, or 0. */
+  static final int SEAT = 176;
+
   /** Rows of two words: an object's address when the copies were made, and a handle for it. */
-  static final int REFERENCES = 176;
+  static final int REFERENCES = 184;
 
   static final int ROW = 16;
   static final int MAX_REFERENCES = 1 << 14;

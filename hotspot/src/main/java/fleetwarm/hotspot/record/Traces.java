@@ -60,6 +60,9 @@ final class Traces {
     Procedure p = new Procedure();
     Label done = p.label();
     Word trace = p.argument(0);
+    // Once the VM has stopped compiling for good, a thread ends without coming for a task.
+    CompileSize.end(p, trace);
+    LargeCompiles.endTurn(p, trace);
     Word failure =
         p.call(Native.function("madvise"), trace, Word.of(Trace.BYTES), Word.of(NOT_NEEDED));
     p.jumpUnlessZero(p.low(failure, 4), done); // As for locked pages, which keep what they held.
