@@ -54,7 +54,7 @@ The time ran out before the other chains were judged. Each speed there is from o
 
 ## An heir
 
-- It passed over changed and new methods whose profiles were still thin, and said that it was done. It now comes back to them each second for as long as they are called, and lists the lukewarm once more at the end.
+- It passed over changed and new methods whose profiles were still thin, and said that it was done. It now comes back to them each second while they are called, 20 times at most, and lists the lukewarm once more at the end.
 - Its sweep takes first the methods that are still called, since a young heat map had left 15% of the hot time to the sweep. We did not time that by itself.
 
 An heir still takes 42 to 50% of its first release's time, and the gate of 35% is missed. The threads help both alike. Payments' heir uses about 55 s of processor time in its 32 s on two cores: about 24 in C2, 17 in the service, 7 in the reader and 5 in C1. Half of C2's goes to the sweep, where 3,300 tiny methods take 0.8 ms each. Only less work can shorten that.

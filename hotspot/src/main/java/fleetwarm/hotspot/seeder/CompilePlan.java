@@ -64,6 +64,9 @@ final class CompilePlan {
   /** An heir's compiles are shorter. */
   private static final int HEIRS_BATCH = 160;
 
+  /** A profile may never fill. After so many returns to it, its method is the next sweep's. */
+  private static final int MOST_RETURNS = 20;
+
   /** The VM ignores a request for a method that has just been queued for C1. */
   private static final int MOST_REQUESTS = 2;
 
@@ -123,6 +126,7 @@ final class CompilePlan {
   private boolean hasHeard;
   private boolean looksAgain;
   private boolean lacksCallers;
+  private int returns;
   private int untraced;
   private int looksForUntraced;
   private long startNs;
@@ -323,8 +327,11 @@ final class CompilePlan {
         busyNs = nowNs;
       }
     } else if (stage == Stage.LUKEWARM && !early.isEmpty()) {
-      while (!early.isEmpty() && (hurries || nowNs - earlyNs >= EARLY_NS)) {
-        lukewarm.add(early.removeLast());
+      if (hurries || nowNs - earlyNs >= EARLY_NS) {
+        if (hurries || ++returns <= MOST_RETURNS) {
+          lukewarm.addAll(early.reversed());
+        }
+        early.clear();
       }
     } else if (awaitsQuiet(nowNs) || !(hurries || jit.mayList())) {
       return;
@@ -337,6 +344,7 @@ final class CompilePlan {
     } else {
       stage = Stage.DONE;
       hurries = false;
+      returns = 0;
       nextSweepNs = startNs + Math.max(FIRST_SWEEP_NS, 2 * (nowNs - startNs));
     }
   }

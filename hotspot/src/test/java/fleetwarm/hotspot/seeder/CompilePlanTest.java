@@ -142,6 +142,24 @@ class CompilePlanTest {
   }
 
   @Test
+  void heir_leavesAProfileThatNeverFills_toTheNextSweep() {
+    RecordedJit jit = afterAWait("300 0 5\n300 0 5");
+    jit.isHeir = true;
+    jit.tooEarly.add(2L);
+
+    for (int i = 0; i < 400; i++) {
+      jit.get(2).line[0]++;
+      jit.runFor(100);
+    }
+    assertThat(jit.plan.stage()).isEqualTo(Stage.DONE);
+    assertThat(jit.entries).containsExactly(1L);
+    jit.tooEarly.clear();
+    jit.runFor(120_000);
+
+    assertThat(jit.entries).containsExactly(1L, 2L);
+  }
+
+  @Test
   void heir_waitsForNoProfileThatHasStoppedGrowing() {
     RecordedJit jit = afterAWait("300 0 5");
     jit.isHeir = true;
