@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.secrets.Making;
@@ -182,7 +181,7 @@ final class Layouts {
 
   private static long modifiers() {
     VmProcedure vm = new VmProcedure();
-    vm.give(vm.code.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_COMPUTE_MODIFIER_FLAGS), vm.a));
+    vm.give(vm.code.call(Unexported.INSTANCE_KLASS_COMPUTE_MODIFIER_FLAGS, vm.a));
     return vm.finish();
   }
 }

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.code;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -25,7 +24,7 @@ public final class CompiledMethods {
     p.jumpIf(at, Test.NOT_BELOW, end, done);
     Word listed = p.load(at, 0);
     p.set(at, p.add(at, Long.BYTES));
-    p.jumpIfZero(p.low(p.call(Libjvm.symbol(Unexported.METHOD_IS_VALID_METHOD), listed), 1), next);
+    p.jumpIfZero(p.low(p.call(Unexported.METHOD_IS_VALID_METHOD, listed), 1), next);
     return listed;
   }
 }

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.contexts;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -63,7 +62,7 @@ final class CallSampler {
 
     Label frame = p.here();
     Word address = p.load(stack, -Long.BYTES);
-    Word code = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), address);
+    Word code = p.call(Unexported.CODE_CACHE_FIND_BLOB, address);
     p.jumpIfZero(code, done);
     VmCode.jumpIfMethod(p, code, compiled);
     p.jump(done);

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.contexts;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -86,8 +85,7 @@ final class ContextTree {
 
   /** Only in the VM's state or the collector's, and for a class that a row has now. */
   static Word isAlive(Procedure p, Word klass) {
-    long isAlive = Libjvm.symbol(Unexported.CLASS_LOADER_DATA_IS_ALIVE);
-    return p.low(p.call(isAlive, p.load(klass, LOADER)), 1);
+    return p.low(p.call(Unexported.CLASS_LOADER_DATA_IS_ALIVE, p.load(klass, LOADER)), 1);
   }
 
   int size() {

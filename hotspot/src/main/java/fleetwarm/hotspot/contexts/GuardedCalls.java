@@ -8,7 +8,6 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmMethod;
 import java.util.HexFormat;
 
@@ -63,7 +62,7 @@ final class GuardedCalls {
     leaveUnlessEndsInTable(way, keepsIntrinsic);
     Word caller = p.load(state, Unpublished.STATE_METHOD);
     Word bci = p.load(state, Unpublished.STATE_BCI, 4);
-    Word named = call(Unexported.CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI, caller, bci);
+    Word named = p.call(Unexported.CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI, caller, bci);
     p.jumpIfZero(p.load(named, Unpublished.CI_SUBJECT), done);
     Word picked = p.buffer(Guesses.BYTES);
     p.jumpIfZero(p.call(guesses.pick, state, picked), done);
@@ -80,7 +79,7 @@ final class GuardedCalls {
       p.jumpIfZero(hit, next);
       p.set(left, p.add(left, countIn(picked, i)));
       p.call(setRatio, countIn(picked, i), left);
-      p.set(way, call(Unexported.CALL_GENERATOR_FOR_PREDICTED_CALL, receiver, way, hit));
+      p.set(way, p.call(Unexported.CALL_GENERATOR_FOR_PREDICTED_CALL, receiver, way, hit));
       p.mark(next);
     }
     p.mark(done);
@@ -114,7 +113,7 @@ final class GuardedCalls {
     Label other = p.label();
     Word is = p.variable(Word.ZERO);
     Word method = p.load(callee, Unpublished.CI_SUBJECT);
-    Word intrinsic = p.load(method, VmTables.offset("Method::_intrinsic_id"), 2);
+    Word intrinsic = p.load(method, "Method::_intrinsic_id", 2);
     p.jumpIf(
         intrinsic,
         Test.UNEQUAL,
@@ -127,9 +126,9 @@ final class GuardedCalls {
 
   /** A receiver that is not of the type which the call names is left to the VM, which throws. */
   private Word select(Word caller, Word named, Word receiver, Label none) {
-    p.jumpIfZero(p.low(call(Unexported.CI_KLASS_IS_SUBTYPE_OF, receiver, named), 1), none);
+    p.jumpIfZero(p.low(p.call(Unexported.CI_KLASS_IS_SUBTYPE_OF, receiver, named), 1), none);
     Word method =
-        call(
+        p.call(
             Unexported.CI_METHOD_RESOLVE_INVOKE,
             callee,
             p.load(caller, Unpublished.CI_METHOD_HOLDER),
@@ -159,10 +158,6 @@ final class GuardedCalls {
     Word slot = p.argument(2);
     p.call(setFloat, weight);
     return p.call(original, compile, method, slot, dispatches, state, mayInline, guess, mayReplace);
-  }
-
-  private Word call(String function, Word... arguments) {
-    return p.call(Libjvm.symbol(function), arguments);
   }
 
   private static Word kindOf(String table) {

@@ -9,7 +9,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /**
@@ -81,10 +80,10 @@ final class Guesses {
     p.call(Native.function("memcpy"), counts, node, Word.of(ContextTree.NODE));
     p.call(Native.function("memset"), result, Word.ZERO, Word.of(BYTES));
     p.store(result, CALLS, calls);
-    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word thread = p.call(Unexported.THREAD_LOCAL_STORAGE_THREAD);
     Word environment = p.load(thread, Unpublished.COMPILER_THREAD_ENV);
     Word task = p.load(environment, Unpublished.ENV_TASK);
-    use(p, p.load(task, VmTables.offset("CompileTask::_method")), task, none);
+    use(p, p.load(task, "CompileTask::_method"), task, none);
     Word next = p.add(result, FIRST_ROW);
 
     VmProcedure.enterVm(p, thread);
@@ -160,7 +159,7 @@ final class Guesses {
     Label noted = p.label();
     Word place = p.call(placeOfUse, subject);
     p.jumpUnlessZero(p.load(place, WITHHELD, 4), withheld);
-    Word id = p.load(task, VmTables.offset("CompileTask::_compile_id"), 4);
+    Word id = p.load(task, "CompileTask::_compile_id", 4);
     Label raise = p.here();
     Word highest = p.load(place, 0, 4);
     p.jumpIf(highest, Test.NOT_BELOW, id, noted);

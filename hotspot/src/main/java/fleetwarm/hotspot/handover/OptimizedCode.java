@@ -5,7 +5,6 @@ import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.install.Reliances;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -81,12 +80,12 @@ final class OptimizedCode {
     Procedure p = vm.code;
     Label done = p.label();
     Word code = find(vm);
-    Word own = p.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), p.load(code, Header.METHOD));
+    Word own = p.call(Unexported.METHOD_JMETHOD_ID, p.load(code, Header.METHOD));
     p.store(Word.of(methods), 0, own);
     Word count = p.variable(Word.ONE);
     Label next = p.label();
     Word listed = CompiledMethods.each(p, code, next, done);
-    Word id = p.call(Libjvm.symbol(Unexported.METHOD_JMETHOD_ID), listed);
+    Word id = p.call(Unexported.METHOD_JMETHOD_ID, listed);
     p.store(p.add(p.shift(count, 3), methods), 0, id);
     p.set(count, p.add(count, 1));
     p.jumpIf(count, Test.BELOW, Word.of(MOST_METHODS), next);
@@ -100,9 +99,9 @@ final class OptimizedCode {
     Procedure p = vm.code;
     Word code = find(vm);
     Word scope = p.buffer(SCOPE_BYTES);
-    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_NEW), scope);
-    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_MARK), scope, code, Word.ZERO);
-    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED), scope);
+    p.call(Unexported.DEOPTIMIZATION_SCOPE_NEW, scope);
+    p.call(Unexported.DEOPTIMIZATION_SCOPE_MARK, scope, code, Word.ZERO);
+    p.call(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED, scope);
     return vm.finish();
   }
 
@@ -122,11 +121,10 @@ final class OptimizedCode {
 
     Word code = p.load(row, ADDRESS);
     Word found = p.variable(Word.ZERO);
-    Word cache = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_LOCK)), 0);
-    p.call(Libjvm.symbol(Unexported.MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK), cache);
+    Word cache = p.valueOf(Unexported.CODE_CACHE_LOCK);
+    p.call(Unexported.MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK, cache);
     // Other code may have taken its place.
-    p.jumpIf(
-        p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), code), Test.UNEQUAL, code, gone);
+    p.jumpIf(p.call(Unexported.CODE_CACHE_FIND_BLOB, code), Test.UNEQUAL, code, gone);
     VmCode.jumpIfMethod(p, code, isMethod);
     p.jump(gone);
     p.mark(isMethod);
@@ -134,7 +132,7 @@ final class OptimizedCode {
     jumpUnlessOptimized(p, code, gone);
     p.set(found, code);
     p.mark(gone);
-    p.call(Libjvm.symbol(Unexported.MUTEX_UNLOCK), cache);
+    p.call(Unexported.MUTEX_UNLOCK, cache);
     vm.giveIfZero(found, Word.ZERO);
     return found;
   }

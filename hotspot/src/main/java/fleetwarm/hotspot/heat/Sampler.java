@@ -116,10 +116,10 @@ public final class Sampler {
     Word index = vm.b;
     Word end = p.add(question, (long) QUESTIONS * QUESTION_BYTES);
     Word handle = p.buffer(Suspension.LIST_BYTES);
-    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), handle, vm.thread);
+    p.call(Unexported.THREADS_LIST_HANDLE_NEW, handle, vm.thread);
     Word list = p.load(handle, Unpublished.HANDLE_LIST);
-    Word length = p.load(list, VmTables.offset("ThreadsList::_length"), 4);
-    Word threads = p.load(list, VmTables.offset("ThreadsList::_threads"));
+    Word length = p.load(list, "ThreadsList::_length", 4);
+    Word threads = p.load(list, "ThreadsList::_threads");
     Word left = p.variable(length);
 
     Label next = p.here();
@@ -130,10 +130,10 @@ public final class Sampler {
     p.mark(inRange);
     Word thread = p.load(p.add(threads, p.shift(index, 3)), 0);
     p.set(index, p.add(index, 1));
-    Word state = p.load(thread, VmTables.offset("JavaThread::_thread_state"), 4);
+    Word state = p.load(thread, "JavaThread::_thread_state", 4);
     p.jumpIf(state, Test.UNEQUAL, Word.of(VmTables.constant("_thread_in_Java")), next);
     // It has not had a core since it was last asked.
-    p.jumpUnlessZero(p.and(p.load(thread, VmTables.offset("Thread::_poll_data")), 1), next);
+    p.jumpUnlessZero(p.and(p.load(thread, "Thread::_poll_data"), 1), next);
     Label search = p.here();
     p.jumpIf(question, Test.EQUAL, end, done);
     p.jumpIf(p.load(question, STATE), Test.EQUAL, Word.of(FREE), free);
@@ -142,11 +142,11 @@ public final class Sampler {
     p.mark(free);
     p.store(question, STATE, Word.of(ASKED));
     p.store(question, FRAMES, Word.of(NO_ANSWER));
-    p.call(Libjvm.symbol(Unexported.HANDSHAKE_EXECUTE), question, thread);
+    p.call(Unexported.HANDSHAKE_EXECUTE, question, thread);
     p.jump(next);
 
     p.mark(done);
-    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), handle);
+    p.call(Unexported.THREADS_LIST_HANDLE_END, handle);
     vm.give(index);
     return vm.finish();
   }
@@ -167,7 +167,7 @@ public final class Sampler {
     Word question = p.argument(0);
     Word thread = p.argument(1);
     Word anchor = p.add(thread, VmTables.offset("JavaThread::_anchor"));
-    Word stack = p.load(anchor, VmTables.offset("JavaFrameAnchor::_last_Java_sp"));
+    Word stack = p.load(anchor, "JavaFrameAnchor::_last_Java_sp");
     p.jumpIfZero(stack, done);
     Word stub = blobAt(p, returnAddress(p, stack), done);
     Label atPoll = p.label();
@@ -185,7 +185,7 @@ public final class Sampler {
         Word.of(Libjvm.symbol(Unexported.SHARED_RUNTIME_POLLING_PAGE_RETURN_HANDLER_BLOB));
     p.jumpIf(stub, Test.UNEQUAL, p.load(atReturn, 0), inLoop);
     // A method polls at its return after its frame has gone.
-    note(p, question, p.load(thread, VmTables.offset("JavaThread::_saved_exception_pc")), done);
+    note(p, question, p.load(thread, "JavaThread::_saved_exception_pc"), done);
     p.mark(inLoop);
     p.set(stack, above(p, stack, note(p, question, returnAddress(p, stack), done)));
     p.jump(inLoop);
@@ -202,8 +202,8 @@ public final class Sampler {
   private void noteDepth(Procedure p, Word question, Word thread, Word stack) {
     Label shallow = p.label();
     p.jumpIf(p.load(question, FRAMES), Test.UNEQUAL, Word.of(MOST_FRAMES), shallow);
-    Word used = p.subtract(p.load(thread, VmTables.offset("JavaThread::_stack_base")), stack);
-    Word size = p.load(thread, VmTables.offset("JavaThread::_stack_size"));
+    Word used = p.subtract(p.load(thread, "JavaThread::_stack_base"), stack);
+    Word size = p.load(thread, "JavaThread::_stack_size");
     p.jumpIf(used, Test.BELOW, p.shift(size, -DEEP_SHIFT), shallow);
     p.store(Word.of(deep), 0, Word.ONE);
     p.mark(shallow);
@@ -238,7 +238,7 @@ public final class Sampler {
   }
 
   private static Word blobAt(Procedure p, Word address, Label none) {
-    Word blob = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), address);
+    Word blob = p.call(Unexported.CODE_CACHE_FIND_BLOB, address);
     p.jumpIfZero(blob, none);
     return blob;
   }

@@ -60,16 +60,16 @@ final class Dependencies {
     Dependencies each = new Dependencies(p, code, table);
     Word context = each.ask(Unexported.DEPENDENCIES_DEP_STREAM_CONTEXT_TYPE);
     p.jumpIfZero(context, each.next);
-    p.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD), context, code);
+    p.call(Unexported.INSTANCE_KLASS_ADD_DEPENDENT_NMETHOD, context, code);
     p.jump(each.next);
     p.mark(each.onCallSite);
     Word site = each.ask(Unexported.DEPENDENCIES_DEP_STREAM_ARGUMENT_OOP);
-    p.call(Libjvm.symbol(Unexported.METHOD_HANDLES_ADD_DEPENDENT_NMETHOD), site, code);
+    p.call(Unexported.METHOD_HANDLES_ADD_DEPENDENT_NMETHOD, site, code);
     p.jump(each.next);
     p.mark(each.done);
   }
 
   private Word ask(String function) {
-    return p.call(Libjvm.symbol(function), stream, Word.ZERO);
+    return p.call(function, stream, Word.ZERO);
   }
 }

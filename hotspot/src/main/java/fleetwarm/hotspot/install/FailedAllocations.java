@@ -5,7 +5,6 @@ import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -56,9 +55,9 @@ final class FailedAllocations {
     Word frame = callersFrame(p, thread);
     Word row = p.call(rowOfCall, p.load(frame, -Long.BYTES));
     p.jumpIfZero(row, usual);
-    Word flags = p.load(row, VmTables.offset("PcDesc::_flags"), 4);
+    Word flags = p.load(row, "PcDesc::_flags", 4);
     p.jumpIfZero(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")), usual);
-    Word removed = p.load(row, VmTables.offset("PcDesc::_obj_decode_offset"), 4);
+    Word removed = p.load(row, "PcDesc::_obj_decode_offset", 4);
     p.jumpUnlessZero(removed, unreported);
     p.jumpIf(p.load(failures, 0, Integer.BYTES), Test.NOT_BELOW, MOST_SECOND_TRIES, usual);
     p.mark(unreported);
@@ -69,7 +68,7 @@ final class FailedAllocations {
     p.increase(failures, 0, 1);
     OverheadLimit.liftForNextCollection(p);
     p.jumpUnlessZero(removed, hasRemovedObjects);
-    p.call(Libjvm.symbol(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME), thread);
+    p.call(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME, thread);
     p.mark(done);
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.give(object);
@@ -95,7 +94,7 @@ final class FailedAllocations {
     Label below = p.label();
     Label found = p.label();
     Word at = p.argument(0);
-    Word code = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), at);
+    Word code = p.call(Unexported.CODE_CACHE_FIND_BLOB, at);
     p.jumpIfZero(code, no);
     p.jumpIf(p.load(code, Header.NAME), Test.UNEQUAL, Word.of(Reliances.NAME), no);
 
@@ -108,7 +107,7 @@ final class FailedAllocations {
     p.jumpIf(low, Test.NOT_BELOW, high, no);
     Word middle = p.shift(p.add(low, high), -1);
     Word row = p.add(rows, p.shift(middle, ROW_SHIFT));
-    Word its = p.load(row, VmTables.offset("PcDesc::_pc_offset"), 4);
+    Word its = p.load(row, "PcDesc::_pc_offset", 4);
     p.jumpIf(offset, Test.EQUAL, its, found);
     p.jumpIf(offset, Test.BELOW, its, below);
     p.set(low, p.add(middle, 1));
@@ -127,7 +126,7 @@ final class FailedAllocations {
   private static Word callersFrame(Procedure p, Word thread) {
     long anchor = VmTables.offset("JavaThread::_anchor");
     Word stack = p.load(thread, anchor + VmTables.offset("JavaFrameAnchor::_last_Java_sp"));
-    Word stub = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), p.load(stack, -Long.BYTES));
+    Word stub = p.call(Unexported.CODE_CACHE_FIND_BLOB, p.load(stack, -Long.BYTES));
     return p.add(stack, p.shift(p.load(stub, Header.FRAME_WORDS, 4), 3));
   }
 }

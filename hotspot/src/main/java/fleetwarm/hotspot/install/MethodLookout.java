@@ -6,7 +6,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 
@@ -78,13 +78,12 @@ public final class MethodLookout extends Lookout {
       holdBackUnprofiled(each, method);
     }
     p.jumpUnlessZero(code, each.due);
-    Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    Word counters = p.load(method, "Method::_method_counters");
     each.heed(VmEvents.slotOfFirstCall(p, method));
     p.jumpIfZero(counters, each.notDue);
     each.heed(Word.of(VmEvents.ALWAYS)); // Later calls are no events.
-    p.jumpUnlessZero(p.load(method, VmTables.offset("Method::_method_data")), each.due);
-    Word calls =
-        p.shift(p.load(counters, VmTables.offset("MethodCounters::_invocation_counter"), 4), -1);
+    p.jumpUnlessZero(p.load(method, "Method::_method_data"), each.due);
+    Word calls = p.shift(p.load(counters, "MethodCounters::_invocation_counter", 4), -1);
     p.jumpIf(calls, Test.NOT_BELOW, p.subtract(Word.ZERO, p.withSign(detail)), each.due);
     return each.finish();
   }
@@ -92,8 +91,8 @@ public final class MethodLookout extends Lookout {
   private static void holdBackUnprofiled(Looking each, Word method) {
     Procedure p = each.vm.code;
     Label usual = p.label();
-    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
-    Word bytes = p.load(body, VmTables.offset("ConstMethod::_code_size"), 2);
+    Word body = MethodWords.bodyOf(p, method);
+    Word bytes = p.load(body, "ConstMethod::_code_size", 2);
     p.jumpIf(Word.of(VmFlags.get("FreqInlineSize")), Test.BELOW, bytes, usual);
     Maturity.jumpIfReachedBy(p, method, usual);
     each.heed(Word.of(VmEvents.ALWAYS));

@@ -4,14 +4,13 @@ import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Bytecode;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmSymbol;
 
@@ -35,7 +34,7 @@ final class MissingMethods {
     Word none = p.buffer(2 * Long.BYTES);
     p.store(none, 0, Word.ZERO);
     p.call(
-        Libjvm.symbol(Unexported.LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR),
+        Unexported.LINK_RESOLVER_THROW_ABSTRACT_METHOD_ERROR,
         p.add(p.argument(0), Unpublished.CALL_RESOLVED_METHOD),
         none,
         VmEncodings.classOf(p, p.load(p.argument(1), 0)),
@@ -50,13 +49,7 @@ final class MissingMethods {
     resolve(p, Hook.CALL_OF_HANDLE, p.argument(3), p.argument(4));
     Word file = Word.of(Raw.allocate("fleetwarm"));
     Word error = Word.of(VmSymbol.intern("java/lang/AbstractMethodError"));
-    p.call(
-        Libjvm.symbol(Unexported.EXCEPTIONS_THROW_MSG),
-        p.argument(4),
-        file,
-        Word.ZERO,
-        error,
-        Word.ZERO);
+    p.call(Unexported.EXCEPTIONS_THROW_MSG, p.argument(4), file, Word.ZERO, error, Word.ZERO);
     p.give(Word.ZERO);
     return p.finish();
   }
@@ -70,10 +63,10 @@ final class MissingMethods {
     };
     p.call(Detours.callee(hook), arguments);
     p.jumpIf(p.low(opcode, 4), Test.UNEQUAL, Word.of(Bytecode.INVOKEINTERFACE), usual);
-    p.jumpUnlessZero(p.load(thread, VmTables.offset("ThreadShadow::_pending_exception")), usual);
+    p.jumpUnlessZero(p.load(thread, "ThreadShadow::_pending_exception"), usual);
     Word selected = p.load(p.argument(0), Unpublished.CALL_SELECTED_METHOD);
-    Word body = p.load(selected, VmTables.offset("Method::_constMethod"));
-    Word flags = p.load(body, VmTables.offset("ConstMethod::_flags._flags"), 4);
+    Word body = MethodWords.bodyOf(p, selected);
+    Word flags = p.load(body, "ConstMethod::_flags._flags", 4);
     p.jumpUnlessZero(p.and(flags, Unpublished.METHOD_IS_STAND_IN), missing);
     p.mark(usual);
     p.give(Word.ZERO);

@@ -5,7 +5,6 @@ import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -13,6 +12,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.VmCompilers;
 
@@ -70,15 +70,11 @@ public final class OwnRequests {
 
   /** Looks each {@code Lname;} of the descriptor up, among what the method's loader has given. */
   private static void jumpIfAllAreLoaded(Procedure p, Word method, Word thread, Label loaded) {
-    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
-    Word pool = p.load(body, VmTables.offset("ConstMethod::_constants"));
-    Word index = p.load(body, VmTables.offset("ConstMethod::_signature_index"), 2);
-    Word descriptor = p.load(p.add(pool, p.shift(index, 3)), VmTables.sizeOf("ConstantPool"));
-    Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
-    Word data = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
-    Word loader = Roots.lend(p, p.load(data, VmTables.offset("ClassLoaderData::_class_loader")));
+    Word descriptor = MethodWords.descriptorOf(p, method);
+    Word data = MethodWords.loaderOf(p, method);
+    Word loader = Roots.lend(p, p.load(data, "ClassLoaderData::_class_loader"));
     Word at = p.add(descriptor, VmTables.offset("Symbol::_body"));
-    Word end = p.add(at, p.load(descriptor, VmTables.offset("Symbol::_length"), 2));
+    Word end = p.add(at, p.load(descriptor, "Symbol::_length", 2));
     Word hash = p.buffer(Integer.BYTES);
     long find = Native.function("memchr");
     Label lacking = p.label();
@@ -88,18 +84,11 @@ public final class OwnRequests {
     p.jumpIfZero(letter, loaded);
     Word text = p.add(letter, 1);
     p.set(at, p.call(find, text, Word.of(';'), p.subtract(end, text)));
-    Word name =
-        p.call(
-            Libjvm.symbol(Unexported.SYMBOL_TABLE_LOOKUP_ONLY), text, p.subtract(at, text), hash);
+    Word name = p.call(Unexported.SYMBOL_TABLE_LOOKUP_ONLY, text, p.subtract(at, text), hash);
     p.jumpIfZero(name, lacking);
     Word type =
-        p.call(
-            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS),
-            thread,
-            name,
-            loader,
-            Word.ZERO);
-    p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), name);
+        p.call(Unexported.SYSTEM_DICTIONARY_FIND_INSTANCE_KLASS, thread, name, loader, Word.ZERO);
+    p.call(Unexported.SYMBOL_DECREMENT_REFCOUNT, name);
     p.jumpUnlessZero(type, next);
     p.mark(lacking);
   }

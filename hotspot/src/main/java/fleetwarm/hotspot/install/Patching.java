@@ -2,7 +2,6 @@ package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Patch;
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -53,7 +52,7 @@ final class Patching {
             Unsafe.ARRAY_OBJECT_BASE_OFFSET);
     Word reference =
         Zgc.IS_ON
-            ? p.call(Libjvm.symbol(Unexported.OOP_DESC_OBJ_FIELD_ACQUIRE), objects, offset)
+            ? p.call(Unexported.OOP_DESC_OBJ_FIELD_ACQUIRE, objects, offset)
             : p.load(p.add(objects, offset), 0, scale);
     each.add(Patch.NARROW_OBJECT, reference, 4);
     each.add(

@@ -6,6 +6,7 @@ import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSymbol;
 
@@ -73,7 +74,7 @@ public final class RawAccessors {
 
   private static void jumpUnlessIsOne(Procedure p, Word method, Label target) {
     Label isOne = p.label();
-    Word holder = MethodNames.nameOfHolder(p, method);
+    Word holder = MethodWords.nameOfHolder(p, method);
     p.jumpIf(holder, Test.EQUAL, symbol(SCOPED_ACCESS), isOne);
     p.jumpIf(holder, Test.UNEQUAL, symbol(UNSAFE), target);
     p.mark(isOne);

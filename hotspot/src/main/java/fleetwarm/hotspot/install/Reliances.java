@@ -4,7 +4,6 @@ import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -83,7 +82,7 @@ public final class Reliances {
   /** The same for the code that another function picks. That takes the code and the argument. */
   static long discarder(long picks) {
     Procedure p = new Procedure();
-    Word hierarchy = p.load(Word.of(Libjvm.symbol(Unexported.COMPILE_LOCK)), 0);
+    Word hierarchy = p.valueOf(Unexported.COMPILE_LOCK);
     Word count = Word.of(Vm.REDEFINITIONS);
     p.call(InstallProcedure.LOCK, hierarchy);
     p.store(count, 0, p.add(p.load(count, 0), 1));
@@ -92,9 +91,9 @@ public final class Reliances {
     Word visitor = p.buffer(VISITOR_SCOPE + SCOPE_BYTES);
     Word scope = p.add(visitor, VISITOR_SCOPE);
     p.store(visitor, VISITOR_RELIANCE, p.argument(0));
-    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_NEW), scope);
+    p.call(Unexported.DEOPTIMIZATION_SCOPE_NEW, scope);
     visitAllCode(p, visitor, marker(picks));
-    p.call(Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED), scope);
+    p.call(Unexported.DEOPTIMIZATION_SCOPE_DEOPTIMIZE_MARKED, scope);
     p.give(Word.ZERO);
     return p.finish();
   }
@@ -104,15 +103,14 @@ public final class Reliances {
     long functions = Raw.allocate(Long.BYTES);
     Raw.UNSAFE.putLong(null, functions, VmCode.forMethods(function));
     p.store(visitor, 0, Word.of(functions));
-    Word cache = p.load(Word.of(Libjvm.symbol(Unexported.CODE_CACHE_LOCK)), 0);
+    Word cache = p.valueOf(Unexported.CODE_CACHE_LOCK);
     p.call(InstallProcedure.LOCK_AT_ONCE, cache);
-    p.call(Libjvm.symbol(Unexported.CODE_CACHE_NMETHODS_DO), visitor);
+    p.call(Unexported.CODE_CACHE_NMETHODS_DO, visitor);
     p.call(InstallProcedure.UNLOCK, cache);
   }
 
   public static void jumpIfUnloading(Procedure p, Word code, Label target) {
-    p.jumpUnlessZero(
-        p.low(p.call(Libjvm.symbol(Unexported.NMETHOD_IS_UNLOADING), code), 1), target);
+    p.jumpUnlessZero(p.low(p.call(Unexported.NMETHOD_IS_UNLOADING, code), 1), target);
   }
 
   /** It also meets code that takes no more calls, whose frames may still be running. */
@@ -123,11 +121,7 @@ public final class Reliances {
     Word code = p.argument(1);
     jumpIfUnloading(p, code, done);
     p.jumpIfZero(p.call(picks, code, p.load(visitor, VISITOR_RELIANCE)), done);
-    p.call(
-        Libjvm.symbol(Unexported.DEOPTIMIZATION_SCOPE_MARK),
-        p.add(visitor, VISITOR_SCOPE),
-        code,
-        Word.ZERO);
+    p.call(Unexported.DEOPTIMIZATION_SCOPE_MARK, p.add(visitor, VISITOR_SCOPE), code, Word.ZERO);
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();

@@ -65,12 +65,12 @@ final class RemovedObjects {
     Procedure p = vm.code;
     Label noRoom = p.label();
     findRoom(p, vm.thread, noRoom);
-    Word code = p.call(Libjvm.symbol(Unexported.CODE_CACHE_FIND_BLOB), p.load(vm.a, -Long.BYTES));
+    Word code = p.call(Unexported.CODE_CACHE_FIND_BLOB, p.load(vm.a, -Long.BYTES));
     Word barrier = p.buffer(3 * Long.BYTES);
     p.store(barrier, 0, vm.thread); // Who asks,
     p.store(barrier, Long.BYTES, vm.thread); // about whose frame,
     p.store(barrier, 2 * Long.BYTES, Word.ONE); // and that the barrier is active.
-    p.call(Libjvm.symbol(Unexported.ESCAPE_BARRIER_DEOPTIMIZE_OBJECTS), barrier, vm.thread, vm.a);
+    p.call(Unexported.ESCAPE_BARRIER_DEOPTIMIZE_OBJECTS, barrier, vm.thread, vm.a);
     // The heap may soon be full, and the next failure in this code would then find no room.
     Discards.makeNotEntrant(p, code);
     vm.clearException();
@@ -89,8 +89,8 @@ final class RemovedObjects {
     Word leastWords = Word.of(2 * ROOM_BYTES / Long.BYTES);
     Word fillers = p.variable(Word.of(MOST_FILLERS));
     Label again = p.here();
-    Word end = p.load(buffer, VmTables.offset("ThreadLocalAllocBuffer::_end"));
-    Word room = p.subtract(end, p.load(buffer, VmTables.offset("ThreadLocalAllocBuffer::_top")));
+    Word end = p.load(buffer, "ThreadLocalAllocBuffer::_end");
+    Word room = p.subtract(end, p.load(buffer, "ThreadLocalAllocBuffer::_top"));
     p.jumpIf(room, Test.NOT_BELOW, Word.of(ROOM_BYTES), found);
     p.jumpIfZero(fillers, failed);
     p.set(fillers, p.add(fillers, -1));

@@ -2,14 +2,13 @@ package fleetwarm.hotspot.install;
 
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
 
@@ -85,12 +84,10 @@ public final class RunningCode {
     p.store(visitor, SHARED, p.add(p.load(visitor, SHARED, 4), 1), 4);
     p.jump(done);
     p.mark(local);
-    Word bytecode = p.load(method, VmTables.offset("Method::_constMethod"));
-    Word pool = p.load(bytecode, VmTables.offset("ConstMethod::_constants"));
-    Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
-    Word boot = Word.of(Libjvm.symbol(Unexported.CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA));
-    Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
-    p.jumpIf(loader, Test.EQUAL, p.load(boot, 0), done);
+    Word holder = MethodWords.holderOf(p, method);
+    Word boot = p.valueOf(Unexported.CLASS_LOADER_DATA_THE_NULL_CLASS_LOADER_DATA);
+    Word loader = p.load(holder, "Klass::_class_loader_data");
+    p.jumpIf(loader, Test.EQUAL, boot, done);
     p.store(visitor, LOCAL, p.add(p.load(visitor, LOCAL, 4), 1), 4);
     Word next = p.load(visitor, NEXT);
     p.jumpIf(next, Test.EQUAL, p.load(visitor, END), done);

@@ -5,7 +5,6 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /**
@@ -51,10 +50,10 @@ public final class Stopgaps {
     Word method = p.load(handle, 0);
     Word slot = p.and(p.add(method, p.shift(method, -13)), (SLOTS - 1L) * Long.BYTES);
     p.jumpIf(p.load(p.add(slot, TABLE), 0), Test.UNEQUAL, method, other);
-    Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    Word counters = p.load(method, "Method::_method_counters");
     p.jumpIfZero(counters, other);
-    Word calls = p.load(counters, VmTables.offset("MethodCounters::_invocation_counter"), 4);
-    Word turns = p.load(counters, VmTables.offset("MethodCounters::_backedge_counter"), 4);
+    Word calls = p.load(counters, "MethodCounters::_invocation_counter", 4);
+    Word turns = p.load(counters, "MethodCounters::_backedge_counter", 4);
     p.jumpIf(p.shift(p.add(calls, turns), -1), Test.NOT_BELOW, Word.of(MOST_WORK), other);
     p.set(level, Word.of(WITH_COUNTS));
   }

@@ -68,7 +68,7 @@ final class UnsafeNatives {
     Procedure mark = inVm.code;
     Word holder =
         mark.call(
-            Libjvm.symbol(Unexported.OOP_DESC_OBJ_FIELD_ACQUIRE),
+            Unexported.OOP_DESC_OBJ_FIELD_ACQUIRE,
             mark.call(RESOLVE, inVm.one),
             Word.of(Raw.i4(Libjvm.symbol(Unexported.FIELD_CLAZZ_OFFSET))));
     mark.call(locateInObjects, mark.load(holder, VmClass.KLASS), inVm.a);
@@ -102,8 +102,7 @@ final class UnsafeNatives {
   private long locateByName() {
     VmProcedure inVm = new VmProcedure();
     Procedure p = inVm.code;
-    Word name =
-        p.call(Libjvm.symbol(Unexported.STRING_AS_SYMBOL_OR_NULL), p.call(RESOLVE, inVm.other));
+    Word name = p.call(Unexported.STRING_AS_SYMBOL_OR_NULL, p.call(RESOLVE, inVm.other));
     Word holder = p.load(p.call(RESOLVE, inVm.one), VmClass.KLASS);
     Word entries = p.add(p.load(holder, VmClass.POOL), VmTables.sizeOf("ConstantPool"));
     Word field = p.buffer(Unpublished.FIELD_INFO_BYTES);
@@ -192,10 +191,7 @@ final class UnsafeNatives {
     p.jumpIf(p.argument(2), Test.BELOW, FIRST_STATIC, done);
     Word isClass =
         p.call(
-            Libjvm.symbol(Unexported.JNI_IS_INSTANCE_OF),
-            p.argument(0),
-            object,
-            Word.of(Roots.asHandle(mirror)));
+            Unexported.JNI_IS_INSTANCE_OF, p.argument(0), object, Word.of(Roots.asHandle(mirror)));
     p.jumpIfZero(p.low(isClass, 1), done);
     p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, p.argument(3), p.argument(2));
     p.mark(done);
@@ -213,7 +209,7 @@ final class UnsafeNatives {
     Label done = p.label();
     Word holder = p.load(p.call(RESOLVE, inVm.one), VmClass.KLASS);
     p.jumpIfZero(holder, done);
-    Word layout = p.load(holder, VmTables.offset("Klass::_layout_helper"), 4);
+    Word layout = p.load(holder, "Klass::_layout_helper", 4);
     p.jumpUnlessZero(p.and(layout, Tripwires.ARRAY_LAYOUT), done);
     Word statuses = p.load(holder, Unpublished.CLASS_FIELD_STATUS);
     Word field = p.buffer(Unpublished.FIELD_INFO_BYTES);
@@ -242,7 +238,7 @@ final class UnsafeNatives {
     Word entry = p.shift(p.load(field, Unpublished.FIELD_INFO_NAME + Short.BYTES, 2), 3);
     Word descriptor =
         p.load(p.add(p.load(holder, VmClass.POOL), entry), VmTables.sizeOf("ConstantPool"));
-    return p.load(p.add(p.load(descriptor, VmTables.offset("Symbol::_body"), 1), widths), 0, 1);
+    return p.load(p.add(p.load(descriptor, "Symbol::_body", 1), widths), 0, 1);
   }
 
   private void bind(String name, String descriptor, long function) {
@@ -262,10 +258,7 @@ final class UnsafeNatives {
   private static long binder() {
     VmProcedure bind = new VmProcedure();
     bind.code.call(
-        Libjvm.symbol(Unexported.METHOD_SET_NATIVE_FUNCTION),
-        bind.code.load(bind.a, 0),
-        bind.b,
-        Word.ZERO);
+        Unexported.METHOD_SET_NATIVE_FUNCTION, bind.code.load(bind.a, 0), bind.b, Word.ZERO);
     return bind.finish();
   }
 }

@@ -150,7 +150,7 @@ public final class VmEvents {
     long original = Detours.callee(Hook.LINKING);
     Procedure p = new Procedure();
     Word result = p.call(original, p.argument(0), p.argument(1));
-    note(p, slotOfLink(p, p.load(p.argument(0), VmTables.offset("Klass::_name"))));
+    note(p, slotOfLink(p, p.load(p.argument(0), "Klass::_name")));
     p.give(result);
     detours.redirect(Hook.LINKING, p.finish());
   }
@@ -194,7 +194,7 @@ public final class VmEvents {
     p.store(p.add(p.shift(p.and(number, SLOTS - 1), 2), DISPLACED), 0, number, 4);
     Label unprofiled = p.label();
     Word method = p.load(p.argument(0), Header.METHOD);
-    Word profile = p.load(method, VmTables.offset("Method::_method_data"));
+    Word profile = p.load(method, "Method::_method_data");
     p.jumpIfZero(profile, unprofiled);
     long failures = VmTables.offset("MethodData::_compiler_counters._nof_decompiles");
     Word before = p.load(profile, failures, 4);
@@ -223,7 +223,7 @@ public final class VmEvents {
     p.jumpIf(p.load(alarm, 0, 4), Test.UNEQUAL, Word.of(SET), done);
     p.jumpIf(
         p.exchange(alarm, 0, Word.of(SET), Word.of(RINGING)), Test.UNEQUAL, Word.of(SET), done);
-    p.call(Libjvm.symbol(Unexported.PARKER_UNPARK), p.load(alarm, Long.BYTES));
+    p.call(Unexported.PARKER_UNPARK, p.load(alarm, Long.BYTES));
     p.store(alarm, 0, Word.of(OFF), 4);
     p.mark(done);
   }

@@ -102,6 +102,20 @@ public final class Procedure {
     return load(base, offset, Long.BYTES);
   }
 
+  /** Reads a field that {@link VmTables} knows. */
+  public Word load(Word base, String field) {
+    return load(base, field, Long.BYTES);
+  }
+
+  public Word load(Word base, String field, int bytes) {
+    return load(base, VmTables.offset(field), bytes);
+  }
+
+  /** Reads one of the JVM's statics, by its symbol. */
+  public Word valueOf(String variable) {
+    return load(Word.of(Libjvm.symbol(variable)), 0);
+  }
+
   /** Reads 1, 2, 4 or 8 bytes, without a sign. */
   public Word load(Word base, long offset, int bytes) {
     fetch(RAX, base);
@@ -231,6 +245,11 @@ public final class Procedure {
     return result(RAX);
   }
 
+  /** Calls one of the JVM's functions, by its symbol. */
+  public Word call(String function, Word... values) {
+    return call(Libjvm.symbol(function), values);
+  }
+
   public Word call(long function, Word... values) {
     return call(Word.of(function), values);
   }
@@ -308,6 +327,11 @@ public final class Procedure {
 
   public void jumpUnlessZero(Word value, Label target) {
     jumpIf(value, Test.UNEQUAL, Word.ZERO, target);
+  }
+
+  /** Jumps unless a C++ object is of the class that has this table of functions. */
+  public void jumpUnlessKind(Word object, String table, Label target) {
+    jumpIf(load(object, 0), Test.UNEQUAL, Word.of(Libjvm.kind(table)), target);
   }
 
   /** Returns the address at which it can be called from now on. */

@@ -38,7 +38,7 @@ final class ArrayReads {
     Procedure p = new Procedure();
     Word operands = p.load(p.argument(0), Unpublished.MACH_NODE_OPERANDS);
     Word operand = p.load(operands, TYPE_OPERAND * Long.BYTES);
-    Word element = p.call(Libjvm.symbol(Unexported.IMM_U8_OPER_CONSTANT), operand);
+    Word element = p.call(Unexported.IMM_U8_OPER_CONSTANT, operand);
     p.give(
         p.load(
             p.add(p.shift(element, 3), Word.of(Libjvm.symbol(Unexported.TYPE_ARY_PTR_BODIES))), 0));
@@ -47,7 +47,7 @@ final class ArrayReads {
 
   private static long chars() {
     Procedure p = new Procedure();
-    p.give(p.load(Word.of(Libjvm.symbol(Unexported.TYPE_ARY_PTR_CHARS)), 0));
+    p.give(p.valueOf(Unexported.TYPE_ARY_PTR_CHARS));
     return p.finish();
   }
 
@@ -57,7 +57,7 @@ final class ArrayReads {
     Label told = p.label();
     Word memory = p.variable(p.argument(1));
     p.jumpUnlessZero(memory, told);
-    p.set(memory, p.load(Word.of(Libjvm.symbol(Unexported.TYPE_ARY_PTR_BYTES)), 0));
+    p.set(memory, p.valueOf(Unexported.TYPE_ARY_PTR_BYTES));
     p.mark(told);
     long find = Detours.callee(Hook.MEMORY_OF_LOAD);
     p.give(p.call(find, p.argument(0), memory, p.argument(2), p.argument(3)));
@@ -74,9 +74,9 @@ final class ArrayReads {
     Word kit = p.argument(0);
     Word isReplaced = p.low(p.call(Detours.callee(hook), kit, p.argument(1)), 1);
     p.jumpIfZero(isReplaced, done);
-    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol(Unexported.GRAPH_KIT_STOPPED), kit), 1), done);
-    Word barrier = p.call(Libjvm.symbol(Unexported.MEM_BAR_CPU_ORDER_NODE_OPCODE), Word.ZERO);
-    p.call(Libjvm.symbol(Unexported.GRAPH_KIT_INSERT_MEM_BAR), kit, barrier, Word.ZERO);
+    p.jumpUnlessZero(p.low(p.call(Unexported.GRAPH_KIT_STOPPED, kit), 1), done);
+    Word barrier = p.call(Unexported.MEM_BAR_CPU_ORDER_NODE_OPCODE, Word.ZERO);
+    p.call(Unexported.GRAPH_KIT_INSERT_MEM_BAR, kit, barrier, Word.ZERO);
     p.mark(done);
     p.give(isReplaced);
     detours.redirect(hook, p.finish());

@@ -4,7 +4,6 @@ import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -12,6 +11,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.Kits;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.VmClass;
 import java.lang.reflect.Modifier;
 
@@ -64,7 +64,7 @@ final class CallChecks {
     checkHandle(callee);
     p.mark(checked);
     // If the test always fails, C2 must go no further, as after a call that does not link.
-    p.jumpIfZero(p.low(call(Unexported.GRAPH_KIT_STOPPED, parser), 1), done);
+    p.jumpIfZero(p.low(p.call(Unexported.GRAPH_KIT_STOPPED, parser), 1), done);
     p.store(willLink, 0, Word.ZERO, 1);
     p.mark(done);
     p.give(view);
@@ -75,12 +75,12 @@ final class CallChecks {
    * C2 passes a handle to a static invoker, in which a null would have another message and trace.
    */
   private void checkHandle(Word callee) {
-    Word access = p.load(callee, VmTables.offset("Method::_access_flags"), 2);
+    Word access = p.load(callee, "Method::_access_flags", 2);
     p.jumpIfZero(p.and(access, Modifier.STATIC), done);
-    Word appendices = p.low(call(Unexported.CI_BYTECODE_STREAM_HAS_APPENDIX, stream), 1);
+    Word appendices = p.low(p.call(Unexported.CI_BYTECODE_STREAM_HAS_APPENDIX, stream), 1);
     Word handle = Kits.operandOf(p, parser, p.subtract(parametersOf(callee), appendices));
     Word kind = Word.of(VmTables.constant("T_OBJECT"));
-    call(
+    p.call(
         Unexported.GRAPH_KIT_NULL_CHECK_COMMON,
         parser,
         handle,
@@ -95,14 +95,13 @@ final class CallChecks {
    * cast and the trap that C2 itself has before a call of an interface's private method.
    */
   private void checkInterface(Word callee) {
-    Word pool = p.load(bodyOf(callee), VmTables.offset("ConstMethod::_constants"));
-    Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
+    Word holder = MethodWords.holderOf(p, callee);
     p.jumpIf(holder, Test.UNEQUAL, Word.of(VmClass.addressOf(Object.class)), done);
     Word named = interfaceAt(p, caller, bci, done);
     Word failure = p.buffer(Long.BYTES);
     p.store(failure, 0, Word.ZERO);
     Word receiver = Kits.operandOf(p, parser, parametersOf(callee));
-    call(
+    p.call(
         Unexported.GRAPH_KIT_GEN_CHECKCAST,
         parser,
         receiver,
@@ -112,13 +111,13 @@ final class CallChecks {
     p.jumpIfZero(p.load(failure, 0), checked);
 
     Word saved = p.buffer(SAVED_STATE_BYTES);
-    call(Unexported.PRESERVE_JVM_STATE_NEW, saved, parser, Word.ONE);
+    p.call(Unexported.PRESERVE_JVM_STATE_NEW, saved, parser, Word.ONE);
     Word map = p.load(parser, Unpublished.KIT_MAP);
     Word values = p.load(parser, Unpublished.KIT_VALUES);
-    call(Unexported.NODE_SET_REQ_X, map, Word.ZERO, p.load(failure, 0), values);
+    p.call(Unexported.NODE_SET_REQ_X, map, Word.ZERO, p.load(failure, 0), values);
     int reason = VmTables.constant("Deoptimization::Reason_class_check");
     int request = ~(reason << ACTION_BITS | VmTables.constant("Deoptimization::Action_none"));
-    call(
+    p.call(
         Unexported.GRAPH_KIT_UNCOMMON_TRAP,
         parser,
         Word.of(request),
@@ -126,30 +125,21 @@ final class CallChecks {
         Word.ZERO,
         Word.ZERO,
         Word.ZERO);
-    call(Unexported.PRESERVE_JVM_STATE_END, saved);
+    p.call(Unexported.PRESERVE_JVM_STATE_END, saved);
   }
 
   /** C2's view of the interface that a call names. It jumps if that is none, or is not loaded. */
   static Word interfaceAt(Procedure p, Word caller, Word bci, Label none) {
-    long find = Libjvm.symbol(Unexported.CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI);
-    Word named = p.call(find, caller, bci);
+    Word named = p.call(Unexported.CI_METHOD_GET_DECLARED_METHOD_HOLDER_AT_BCI, caller, bci);
     Word klass = p.load(named, Unpublished.CI_SUBJECT);
     p.jumpIfZero(klass, none);
-    Word access = p.load(klass, VmTables.offset("Klass::_access_flags"), 2);
+    Word access = p.load(klass, "Klass::_access_flags", 2);
     p.jumpIfZero(p.and(access, Modifier.INTERFACE), none);
     return named;
   }
 
-  private Word bodyOf(Word method) {
-    return p.load(method, VmTables.offset("Method::_constMethod"));
-  }
-
   /** In words, with the receiver. */
   private Word parametersOf(Word method) {
-    return p.load(bodyOf(method), VmTables.offset("ConstMethod::_size_of_parameters"), 2);
-  }
-
-  private Word call(String function, Word... arguments) {
-    return p.call(Libjvm.symbol(function), arguments);
+    return p.load(MethodWords.bodyOf(p, method), "ConstMethod::_size_of_parameters", 2);
   }
 }

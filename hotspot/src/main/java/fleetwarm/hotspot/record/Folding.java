@@ -8,7 +8,6 @@ import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Prefixes;
 import java.lang.reflect.Modifier;
 
@@ -55,13 +54,13 @@ final class Folding {
     p.jumpIfZero(p.load(field, Unpublished.CI_FIELD_IS_CONSTANT, 1), done);
     p.jumpIfZero(p.and(p.load(field, Unpublished.CI_FIELD_ACCESS, 2), Modifier.STATIC), done);
     Word holder = p.load(p.load(field, Unpublished.CI_FIELD_HOLDER), Unpublished.CI_SUBJECT);
-    Word loader = p.load(holder, VmTables.offset("Klass::_class_loader_data"));
-    p.jumpIfZero(p.load(loader, VmTables.offset("ClassLoaderData::_class_loader")), ofTheJdk);
+    Word loader = p.load(holder, "Klass::_class_loader_data");
+    p.jumpIfZero(p.load(loader, "ClassLoaderData::_class_loader"), ofTheJdk);
     long isPlatform = Libjvm.symbol(Unexported.CLASS_LOADER_DATA_IS_PLATFORM_CLASS_LOADER_DATA);
     p.jumpIfZero(p.low(p.call(isPlatform, loader), 1), done);
     p.mark(ofTheJdk);
 
-    Word name = p.load(holder, VmTables.offset("Klass::_name"));
+    Word name = p.load(holder, "Klass::_name");
     Word descriptor =
         p.load(p.load(field, Unpublished.CI_FIELD_DESCRIPTOR), Unpublished.CI_SUBJECT);
     Prefixes.jumpIfStarts(p, name, done, INTERNAL_PACKAGES);

@@ -97,11 +97,7 @@ public final class Joining {
     p.mark(other);
     p.give(p.call(p.start(), p.argument(0), chain, p.add(index, 1)));
     p.mark(last);
-    p.give(
-        p.call(
-            Libjvm.symbol(Unexported.PHASE_STRING_OPTS_REPLACE_STRING_CONCAT),
-            p.argument(0),
-            chain));
+    p.give(p.call(Unexported.PHASE_STRING_OPTS_REPLACE_STRING_CONCAT, p.argument(0), chain));
     Procedure first = new Procedure();
     Label untraced = first.label();
     Word trace = first.call(Hooks.GET, key);
@@ -147,14 +143,9 @@ public final class Joining {
     p.jumpIf(mode, Test.EQUAL, CHAR, fills);
     jumpUnlessString(p, mode, next);
     Word node = operandAt(p, chain, index);
-    p.jumpIf(
-        p.load(node, 0), Test.UNEQUAL, Word.of(Libjvm.kind(Unexported.CON_P_NODE_VTABLE)), next);
-    Word type = p.call(Libjvm.symbol(Unexported.TYPE_NODE_BOTTOM_TYPE), node);
-    p.jumpIf(
-        p.load(type, 0),
-        Test.UNEQUAL,
-        Word.of(Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE)),
-        leave);
+    p.jumpUnlessKind(node, Unexported.CON_P_NODE_VTABLE, next);
+    Word type = p.call(Unexported.TYPE_NODE_BOTTOM_TYPE, node);
+    p.jumpUnlessKind(type, Unexported.TYPE_INST_PTR_VTABLE, leave);
     Word view = p.load(type, Unpublished.TYPE_CONSTANT);
     p.jumpIfZero(p.call(inVm(length()), view), next);
     p.mark(fills);
@@ -193,16 +184,15 @@ public final class Joining {
     Label folds = p.label();
     Word view = p.argument(0);
     Word offset = p.low(p.argument(1), 4);
-    Word type = p.call(Libjvm.symbol(Unexported.CI_OBJECT_KLASS), view);
+    Word type = p.call(Unexported.CI_OBJECT_KLASS, view);
     Word string = Word.of(VmClass.addressOf(String.class));
     p.jumpIf(p.load(type, Unpublished.CI_SUBJECT), Test.UNEQUAL, string, other);
     p.jumpIf(offset, Test.EQUAL, offsetOf("coder"), folds);
     p.jumpIf(offset, Test.UNEQUAL, offsetOf("value"), other);
     p.mark(folds);
     p.jumpUnlessZero(p.call(inVm(isLiteral()), view), other);
-    long find = Libjvm.symbol(Unexported.CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET);
     Word field = p.buffer(Unpublished.CI_FIELD_BYTES);
-    Word hidden = p.call(find, type, offset, Word.ZERO);
+    Word hidden = p.call(Unexported.CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET, type, offset, Word.ZERO);
     p.call(Native.function("memcpy"), field, hidden, Word.of(Unpublished.CI_FIELD_BYTES));
     p.store(field, Unpublished.CI_FIELD_IS_CONSTANT, Word.ONE, 1);
     p.store(field, Unpublished.CI_FIELD_IS_STABLE, p.call(isListedText(), view, offset), 1);
@@ -226,19 +216,14 @@ public final class Joining {
     Word[] arguments = {array, p.argument(1), p.argument(2), p.argument(3), p.argument(4)};
     Word element = p.call(Detours.callee(Hook.CONSTANT_ELEMENT), arguments);
     p.jumpIfZero(element, done);
-    Word kind = p.call(Libjvm.symbol(Unexported.CI_OBJECT_KLASS), array);
+    Word kind = p.call(Unexported.CI_OBJECT_KLASS, array);
     Word strings = Word.of(VmClass.addressOf(String[].class));
     p.jumpIf(p.load(kind, Unpublished.CI_SUBJECT), Test.UNEQUAL, strings, done);
     Word type = p.variable(element);
-    p.jumpIf(
-        p.load(type, 0),
-        Test.UNEQUAL,
-        Word.of(Libjvm.kind(Unexported.TYPE_NARROW_OOP_VTABLE)),
-        wide);
+    p.jumpUnlessKind(type, Unexported.TYPE_NARROW_OOP_VTABLE, wide);
     p.set(type, p.load(type, Unpublished.NARROW_TYPE_POINTER));
     p.mark(wide);
-    p.jumpIf(
-        p.load(type, 0), Test.UNEQUAL, Word.of(Libjvm.kind(Unexported.TYPE_INST_PTR_VTABLE)), done);
+    p.jumpUnlessKind(type, Unexported.TYPE_INST_PTR_VTABLE, done);
     long read = Libjvm.symbol(Unexported.CI_INSTANCE_FIELD_VALUE_BY_OFFSET);
     p.call(read, p.load(type, Unpublished.TYPE_CONSTANT), offsetOf(Compilation.MARK_OF_A_PIECE));
     p.mark(done);
@@ -270,10 +255,10 @@ public final class Joining {
     Procedure p = new Procedure();
     Label no = p.label();
     Word string = p.argument(0);
-    Word symbol = p.call(Libjvm.symbol(Unexported.STRING_AS_SYMBOL_OR_NULL), string);
+    Word symbol = p.call(Unexported.STRING_AS_SYMBOL_OR_NULL, string);
     p.jumpIfZero(symbol, no);
-    Word interned = p.call(Libjvm.symbol(Unexported.STRING_TABLE_LOOKUP_SYMBOL), symbol);
-    p.call(Libjvm.symbol(Unexported.SYMBOL_DECREMENT_REFCOUNT), symbol);
+    Word interned = p.call(Unexported.STRING_TABLE_LOOKUP_SYMBOL, symbol);
+    p.call(Unexported.SYMBOL_DECREMENT_REFCOUNT, symbol);
     p.jumpIf(interned, Test.UNEQUAL, string, no);
     p.give(Word.ONE);
     p.mark(no);
@@ -284,7 +269,7 @@ public final class Joining {
   /** For a compiler's thread: calls a function that does not block, with the object of a view. */
   private static long inVm(long function) {
     Procedure p = new Procedure();
-    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word thread = p.call(Unexported.THREAD_LOCAL_STORAGE_THREAD);
     VmProcedure.enterVm(p, thread);
     Word handle = p.load(p.argument(0), Unpublished.CI_SUBJECT);
     Word result = p.call(function, Roots.resolve(p, handle));

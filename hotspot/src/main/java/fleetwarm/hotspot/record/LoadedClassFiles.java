@@ -37,21 +37,17 @@ public final class LoadedClassFiles {
     Procedure p = vm.code;
     Word rebuilder = p.buffer(Unpublished.REBUILDER_BYTES);
     Word klass = p.load(p.load(vm.one, 0), VmClass.KLASS);
-    p.call(Libjvm.symbol(Unexported.JVMTI_CONSTANT_POOL_RECONSTITUTER_NEW), rebuilder, klass);
+    p.call(Unexported.JVMTI_CONSTANT_POOL_RECONSTITUTER_NEW, rebuilder, klass);
     Word capacity = Word.of(Native.PAGE);
-    Word first = p.call(Libjvm.symbol(Unexported.RESOURCE_ALLOCATE_BYTES), capacity, Word.ZERO);
+    Word first = p.call(Unexported.RESOURCE_ALLOCATE_BYTES, capacity, Word.ZERO);
     p.store(rebuilder, Unpublished.REBUILDER_CAPACITY, capacity);
     p.store(rebuilder, Unpublished.REBUILDER_START, first);
     p.store(rebuilder, Unpublished.REBUILDER_END, first);
     p.store(rebuilder, Unpublished.REBUILDER_THREAD, vm.thread);
-    p.call(
-        Libjvm.symbol(Unexported.JVMTI_CLASS_FILE_RECONSTITUTER_WRITE_CLASS_FILE_FORMAT),
-        rebuilder);
+    p.call(Unexported.JVMTI_CLASS_FILE_RECONSTITUTER_WRITE_CLASS_FILE_FORMAT, rebuilder);
     freeTable(p, p.load(rebuilder, Unpublished.REBUILDER_TABLES));
     freeTable(p, p.load(rebuilder, Unpublished.REBUILDER_TABLES + Long.BYTES));
-    p.call(
-        Libjvm.symbol(Unexported.CONSTANT_POOL_HANDLE_END),
-        p.add(rebuilder, Unpublished.REBUILDER_POOL));
+    p.call(Unexported.CONSTANT_POOL_HANDLE_END, p.add(rebuilder, Unpublished.REBUILDER_POOL));
 
     Word start = p.load(rebuilder, Unpublished.REBUILDER_START);
     Word length = p.subtract(p.load(rebuilder, Unpublished.REBUILDER_END), start);

@@ -105,7 +105,7 @@ public final class NanChecks {
     Label doubles = p.label();
     Label done = p.label();
     Word isDouble = p.variable(Word.ZERO);
-    Word intrinsic = p.load(callee, VmTables.offset("Method::_intrinsic_id"), 2);
+    Word intrinsic = p.load(callee, "Method::_intrinsic_id", 2);
     jumpByOperands(p, intrinsic, floats, doubles);
     p.jump(done);
     p.mark(doubles);
@@ -157,14 +157,13 @@ public final class NanChecks {
     p.mark(tests);
     // A comparison's constructor is inlined. It leaves what this does, but for the node's kind.
     Word ints = Word.of(VmTables.constant("T_INT"));
-    Word order = p.call(Libjvm.symbol(Unexported.SUB_NODE_MAKE), value, value, ints);
+    Word order = p.call(Unexported.SUB_NODE_MAKE, value, value, ints);
     p.store(order, 0, Word.of(Libjvm.kind(Unexported.CMP_F3_NODE_VTABLE)));
     p.jumpIfZero(isDouble, typed);
     p.store(order, 0, Word.of(Libjvm.kind(Unexported.CMP_D3_NODE_VTABLE)));
     p.mark(typed);
     Word values = p.load(parser, Unpublished.KIT_VALUES);
-    Kits.requireZero(
-        p, parser, p.call(Libjvm.symbol(Unexported.PHASE_GVN_TRANSFORM), values, order));
+    Kits.requireZero(p, parser, p.call(Unexported.PHASE_GVN_TRANSFORM, values, order));
     p.mark(done);
   }
 
@@ -175,7 +174,7 @@ public final class NanChecks {
     Word frame = Kits.stateOf(p, parser);
     Label next = p.here();
     Word view = p.load(frame, Unpublished.STATE_METHOD);
-    p.set(hasLoops, p.or(hasLoops, p.call(Libjvm.symbol(Unexported.CI_METHOD_HAS_LOOPS), view)));
+    p.set(hasLoops, p.or(hasLoops, p.call(Unexported.CI_METHOD_HAS_LOOPS, view)));
     p.set(frame, p.load(frame, Unpublished.STATE_CALLER));
     p.jumpIfZero(frame, outermost);
     p.jumpUnlessZero(p.load(frame, Unpublished.STATE_METHOD), next);

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -60,29 +59,25 @@ final class Pause {
   private static long countBusy() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    Word lock = p.load(Word.of(Libjvm.symbol(Unexported.THREADS_LOCK)), 0);
-    p.call(Libjvm.symbol(Unexported.MUTEX_LOCK), lock);
+    Word lock = p.valueOf(Unexported.THREADS_LOCK);
+    p.call(Unexported.MUTEX_LOCK, lock);
     Word list = p.load(Word.of(VmTables.offset("ThreadsSMRSupport::_java_thread_list")), 0);
-    Word threads = p.load(list, VmTables.offset("ThreadsList::_threads"));
-    Word left = p.load(list, VmTables.offset("ThreadsList::_length"), 4);
+    Word threads = p.load(list, "ThreadsList::_threads");
+    Word left = p.load(list, "ThreadsList::_length", 4);
     Word busy = p.variable(Word.ZERO);
     Label done = p.label();
     Label next = p.here();
     p.jumpIfZero(left, done);
     p.set(left, p.add(left, -1));
     Word thread = p.load(p.add(threads, p.shift(left, 3)), 0);
-    p.jumpIf(
-        p.load(thread, 0),
-        Test.UNEQUAL,
-        Word.of(Libjvm.kind(Unexported.COMPILER_THREAD_VTABLE)),
-        next);
+    p.jumpUnlessKind(thread, Unexported.COMPILER_THREAD_VTABLE, next);
     Word queue = p.load(thread, Unpublished.COMPILER_THREAD_QUEUE);
     p.jumpIf(queue, Test.UNEQUAL, p.load(Word.of(Steering.QUEUE), 0), next);
     p.jumpIfZero(p.load(thread, Unpublished.COMPILER_THREAD_ENV), next);
     p.set(busy, p.add(busy, 1));
     p.jump(next);
     p.mark(done);
-    p.call(Libjvm.symbol(Unexported.MUTEX_UNLOCK), lock);
+    p.call(Unexported.MUTEX_UNLOCK, lock);
     vm.give(busy);
     return vm.finish();
   }

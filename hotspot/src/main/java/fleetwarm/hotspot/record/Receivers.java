@@ -82,7 +82,7 @@ public final class Receivers {
     Label forC1 = p.label();
     Word view = p.argument(0);
     Word source = p.argument(1);
-    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word thread = p.call(Unexported.THREAD_LOCAL_STORAGE_THREAD);
     Word queue = p.load(thread, Unpublished.COMPILER_THREAD_QUEUE);
     p.jumpIf(queue, Test.UNEQUAL, p.load(Word.of(Steering.QUEUE), 0), forC1);
     Word copy = p.buffer(bytes);

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.record;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -217,7 +216,7 @@ public final class VmRecord {
 
   private static long countCells() {
     VmProcedure vm = new VmProcedure();
-    vm.give(vm.code.call(Libjvm.symbol(Unexported.DATA_LAYOUT_CELL_COUNT), vm.a));
+    vm.give(vm.code.call(Unexported.DATA_LAYOUT_CELL_COUNT, vm.a));
     return vm.finish();
   }
 }

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -10,6 +9,7 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmProcedure;
 import java.util.List;
@@ -38,7 +38,7 @@ record Census(long work, long facts, long bytes) {
 
   private static long overAllMethods() {
     VmProcedure vm = new VmProcedure();
-    vm.code.call(Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_METHODS_DO), Word.of(ofOneMethod()));
+    vm.code.call(Unexported.SYSTEM_DICTIONARY_METHODS_DO, Word.of(ofOneMethod()));
     return vm.finish();
   }
 
@@ -46,17 +46,17 @@ record Census(long work, long facts, long bytes) {
     Procedure p = new Procedure();
     Label done = p.label();
     Word method = p.argument(0);
-    Word profile = p.load(method, VmTables.offset("Method::_method_data"));
+    Word profile = p.load(method, "Method::_method_data");
     p.jumpIfZero(profile, done);
-    addTo(p, BYTES, p.load(profile, VmTables.offset("MethodData::_size"), 4));
-    Word loader = loaderOf(p, method);
+    addTo(p, BYTES, p.load(profile, "MethodData::_size", 4));
+    Word loader = MethodWords.loaderOf(p, method);
     p.jumpIf(loader, Test.EQUAL, Word.of(loaderOf(Object.class)), done);
     p.jumpIf(loader, Test.EQUAL, Word.of(loaderOf(Census.class)), done);
     addTo(p, WORK, p.shift(p.load(profile, Unpublished.PROFILE_CALLS, 4), -1));
     addTo(p, WORK, p.shift(p.load(profile, Unpublished.PROFILE_TURNS, 4), -1));
     addTo(p, FACTS, filledCells(p, profile));
     // Code that has stopped profiling counts here.
-    Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    Word counters = p.load(method, "Method::_method_counters");
     p.jumpIfZero(counters, done);
     for (String counter : List.of("_invocation_counter", "_backedge_counter")) {
       long at = VmTables.offset("MethodCounters::".concat(counter));
@@ -67,13 +67,6 @@ record Census(long work, long facts, long bytes) {
     return p.finish();
   }
 
-  private static Word loaderOf(Procedure p, Word method) {
-    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
-    Word pool = p.load(body, VmTables.offset("ConstMethod::_constants"));
-    Word holder = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
-    return p.load(holder, VmTables.offset("Klass::_class_loader_data"));
-  }
-
   private static long loaderOf(Class<?> type) {
     return Raw.word(VmClass.addressOf(type) + VmTables.offset("Klass::_class_loader_data"));
   }
@@ -82,7 +75,7 @@ record Census(long work, long facts, long bytes) {
     Label done = p.label();
     Word filled = p.variable(Word.ZERO);
     Word at = p.add(profile, VmTables.offset("MethodData::_data[0]"));
-    Word end = p.add(at, p.load(profile, VmTables.offset("MethodData::_data_size"), 4));
+    Word end = p.add(at, p.load(profile, "MethodData::_data_size", 4));
     Label next = p.here();
     p.jumpIf(at, Test.NOT_BELOW, end, done);
     Word cell = p.load(at, 0);

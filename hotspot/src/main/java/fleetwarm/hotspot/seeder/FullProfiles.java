@@ -9,7 +9,6 @@ import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
-import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.Reports;
@@ -132,8 +131,8 @@ final class FullProfiles {
   }
 
   private static Word countedCalls(Procedure p, Word method, Label none) {
-    Word counters = p.load(method, VmTables.offset("Method::_method_counters"));
+    Word counters = p.load(method, "Method::_method_counters");
     p.jumpIfZero(counters, none);
-    return p.shift(p.load(counters, VmTables.offset("MethodCounters::_invocation_counter"), 4), -1);
+    return p.shift(p.load(counters, "MethodCounters::_invocation_counter", 4), -1);
   }
 }

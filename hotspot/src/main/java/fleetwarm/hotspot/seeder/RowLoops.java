@@ -91,7 +91,7 @@ final class RowLoops {
     long emit = Libjvm.symbol(Unexported.ASSEMBLER_EMIT_DATA);
     for (int at = 0; at < loop.length; at += Integer.BYTES) {
       if (at == CLAIM) {
-        p.call(Libjvm.symbol(Unexported.ASSEMBLER_JMP), masm, p.argument(5), /* long */ Word.ZERO);
+        p.call(Unexported.ASSEMBLER_JMP, masm, p.argument(5), /* long */ Word.ZERO);
       }
       p.call(emit, masm, p.load(code, at, 4), /* no relocation */ Word.ZERO, Word.ZERO);
     }

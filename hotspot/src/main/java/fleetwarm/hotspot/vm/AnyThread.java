@@ -44,7 +44,7 @@ public final class AnyThread {
     Word other = p.buffer(Long.BYTES);
     Word environment = ToolInterface.jniOf(p, JAVA_VM, withoutJava);
     Word thread = p.add(environment, -VmTables.offset("JavaThread::_jni_environment"));
-    Word state = p.load(thread, VmTables.offset("JavaThread::_thread_state"), 4);
+    Word state = p.load(thread, "JavaThread::_thread_state", 4);
     p.jumpIf(state, Test.UNEQUAL, Word.of(VmTables.constant("_thread_in_native")), critical);
     p.give(p.call(procedure, environment));
 
@@ -53,7 +53,7 @@ public final class AnyThread {
     p.jump(abandon);
 
     p.mark(withoutJava);
-    p.jumpUnlessZero(p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD)), critical);
+    p.jumpUnlessZero(p.call(Unexported.THREAD_LOCAL_STORAGE_THREAD), critical);
     start(p, delegate, other, done);
     Word deadline = p.buffer(2 * Long.BYTES);
     p.store(deadline, 0, p.add(p.call(Native.function("time"), Word.ZERO), LONGEST_WAIT_S));

@@ -83,7 +83,7 @@ public final class Exclusions {
     Word directives = directivesOf(vm);
     Word usual =
         p.call(
-            Libjvm.symbol(Unexported.DIRECTIVES_STACK_GET_DEFAULT_DIRECTIVE),
+            Unexported.DIRECTIVES_STACK_GET_DEFAULT_DIRECTIVE,
             Word.of(VmSettings.optimizingCompiler()));
     Word id = p.variable(Word.ZERO);
     p.jumpIf(directives, Test.EQUAL, usual, done);
@@ -102,7 +102,6 @@ public final class Exclusions {
   }
 
   private static long forbidsInlining() {
-    long byCommand = Libjvm.symbol(Unexported.COMPILER_ORACLE_SHOULD_NOT_INLINE);
     long byDirective = Libjvm.symbol(Unexported.INLINE_MATCHER_MATCH);
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
@@ -115,7 +114,7 @@ public final class Exclusions {
     p.jumpIfZero(left, done);
     Word method =
         vm.handleOf(p.load(p.add(p.load(vm.one, 0), p.shift(left, 3)), Raw.LONGS - Long.BYTES));
-    p.jumpUnlessZero(p.low(p.call(byCommand, method), 1), done);
+    p.jumpUnlessZero(p.low(p.call(Unexported.COMPILER_ORACLE_SHOULD_NOT_INLINE, method), 1), done);
     p.jumpIfZero(matchers, next);
     p.jumpIfZero(p.low(p.call(byDirective, matchers, method, Word.of(NEVER_INLINE)), 1), next);
     p.mark(done);
@@ -127,7 +126,7 @@ public final class Exclusions {
   /** Those for compiling the procedure's first method. They must be released. */
   private static Word directivesOf(VmProcedure vm) {
     return vm.code.call(
-        Libjvm.symbol(Unexported.DIRECTIVES_STACK_GET_MATCHING_DIRECTIVE),
+        Unexported.DIRECTIVES_STACK_GET_MATCHING_DIRECTIVE,
         vm.handleOf(vm.a),
         Word.of(VmSettings.optimizingCompiler()));
   }

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -36,26 +35,24 @@ public final class ExitCall {
     Word holder = Word.of(Raw.UNSAFE.getLong(shutdown, VmClass.KLASS));
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    long top = Libjvm.symbol(Unexported.JVMTI_ENV_BASE_FRAME_AT_DEPTH);
-    Word frame = p.call(top, vm.thread, Word.ZERO);
+    Word frame = p.call(Unexported.JVMTI_ENV_BASE_FRAME_AT_DEPTH, vm.thread, Word.ZERO);
     Label search = p.here();
-    Word pool = p.load(bodyOf(p, frame), VmTables.offset("ConstMethod::_constants"));
-    p.set(frame, p.call(Libjvm.symbol(Unexported.VFRAME_JAVA_SENDER), frame));
+    Word pool = p.load(bodyOf(p, frame), "ConstMethod::_constants");
+    p.set(frame, p.call(Unexported.VFRAME_JAVA_SENDER, frame));
     vm.giveIfZero(frame, Word.of(UNKNOWN));
-    Word its = p.load(pool, VmTables.offset("ConstantPool::_pool_holder"));
+    Word its = p.load(pool, "ConstantPool::_pool_holder");
     p.jumpIf(its, Test.UNEQUAL, holder, search);
 
     long parameters = VmTables.offset("ConstMethod::_size_of_parameters");
     vm.giveIfZero(p.load(bodyOf(p, frame), parameters, 2), Word.of(AFTER_MAIN));
     Word locals = ask(p, frame, Unexported.INTERPRETED_VFRAME_LOCALS);
-    long intAt = Libjvm.symbol(Unexported.STACK_VALUE_COLLECTION_INT_AT);
-    vm.give(p.withSign(p.call(intAt, locals, Word.ZERO)));
+    vm.give(p.withSign(p.call(Unexported.STACK_VALUE_COLLECTION_INT_AT, locals, Word.ZERO)));
     return vm.finish();
   }
 
   private static Word bodyOf(Procedure p, Word frame) {
     Word method = ask(p, frame, Unexported.INTERPRETED_VFRAME_METHOD);
-    return p.load(method, VmTables.offset("Method::_constMethod"));
+    return MethodWords.bodyOf(p, method);
   }
 
   /** A compiled frame has its own function where an interpreted one has this. */

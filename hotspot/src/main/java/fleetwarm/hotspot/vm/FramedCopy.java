@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
@@ -49,7 +48,7 @@ public final class FramedCopy {
 
   private static long allocate() {
     VmProcedure vm = new VmProcedure();
-    vm.give(vm.code.call(Libjvm.symbol(Unexported.BUFFER_BLOB_CREATE), vm.a, Word.of(BYTES)));
+    vm.give(vm.code.call(Unexported.BUFFER_BLOB_CREATE, vm.a, Word.of(BYTES)));
     return Native.run(vm.finish(), null, null, Raw.allocate("fleetwarm's arraycopy"), 0);
   }
 }

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.vm;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Detours;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -142,7 +141,7 @@ public final class Holds {
     p.jumpIf(count(p, ENDED), Test.EQUAL, ended, done);
 
     p.mark(wasHeld);
-    Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
+    Word thread = p.call(Unexported.THREAD_LOCAL_STORAGE_THREAD);
     p.jumpIfZero(p.call(GET, KEY), holdsNone);
     // It may be in its own way. Its error must not set off ExitOnOutOfMemoryError or a dump.
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);

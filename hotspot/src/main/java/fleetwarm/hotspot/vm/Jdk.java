@@ -93,7 +93,7 @@ public final class Jdk {
 
   private static long link() {
     VmProcedure vm = new VmProcedure();
-    vm.code.call(Libjvm.symbol(Unexported.INSTANCE_KLASS_LINK_CLASS), vm.a, vm.thread);
+    vm.code.call(Unexported.INSTANCE_KLASS_LINK_CLASS, vm.a, vm.thread);
     vm.clearException();
     return vm.finish();
   }

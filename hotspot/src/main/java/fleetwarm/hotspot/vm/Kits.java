@@ -35,7 +35,7 @@ public final class Kits {
 
   /** The node that lies so many words below the top of a parser's stack. */
   public static Word operandOf(Procedure p, Word parser, Word depth) {
-    Word state = p.call(Libjvm.symbol(Unexported.GRAPH_KIT_SYNC_JVMS), parser);
+    Word state = p.call(Unexported.GRAPH_KIT_SYNC_JVMS, parser);
     Word top = topOf(p, state, p.load(parser, Unpublished.KIT_MAP));
     return p.load(p.subtract(top, p.shift(depth, 3)), 0);
   }
@@ -46,35 +46,34 @@ public final class Kits {
     Word index = p.add(p.load(stateOf(p, parser), Unpublished.STATE_STACK_START, 4), below);
     Word map = p.load(parser, Unpublished.KIT_MAP);
     Word values = p.load(parser, Unpublished.KIT_VALUES);
-    p.call(Libjvm.symbol(Unexported.NODE_SET_REQ_X), map, index, node, values);
+    p.call(Unexported.NODE_SET_REQ_X, map, index, node, values);
     p.store(parser, Unpublished.KIT_STACK_DEPTH, p.add(below, newDepth), 4);
   }
 
   /** That of the instruction at which a parser stands, as the VM has rewritten it. */
   public static Word opcodeOf(Procedure p, Word parser) {
     Word method = p.load(p.load(parser, Unpublished.PARSE_METHOD), Unpublished.CI_SUBJECT);
-    Word body = p.load(method, VmTables.offset("Method::_constMethod"));
+    Word body = MethodWords.bodyOf(p, method);
     Word bci = p.load(parser, Unpublished.PARSE_BCI, 4);
     return p.load(p.add(body, bci), VmTables.sizeOf("ConstMethod"), 1);
   }
 
   /** It jumps if no path leads to where a kit stands. */
   public static void jumpIfStopped(Procedure p, Word kit, Label target) {
-    p.jumpUnlessZero(p.low(p.call(Libjvm.symbol(Unexported.GRAPH_KIT_STOPPED), kit), 1), target);
+    p.jumpUnlessZero(p.low(p.call(Unexported.GRAPH_KIT_STOPPED, kit), 1), target);
   }
 
   /** Adds a trap that drops the code, unless the node of an {@code int} is 0. */
   public static void requireZero(Procedure p, Word kit, Word node) {
     Word kind = Word.of(VmTables.constant("T_INT"));
-    long check = Libjvm.symbol(Unexported.GRAPH_KIT_NULL_CHECK_COMMON);
-    p.call(check, kit, node, kind, Word.ONE, Word.ZERO, Word.ZERO);
+    p.call(Unexported.GRAPH_KIT_NULL_CHECK_COMMON, kit, node, kind, Word.ONE, Word.ZERO, Word.ZERO);
   }
 
   /** Not 0 if earlier code may have met such a trap where a kit stands. */
   public static Word hasMissedZero(Procedure p, Word kit) {
     Word answer =
         p.call(
-            Libjvm.symbol(Unexported.COMPILE_TOO_MANY_TRAPS),
+            Unexported.COMPILE_TOO_MANY_TRAPS,
             p.load(kit, Unpublished.PARSE_COMPILE),
             p.load(stateOf(p, kit), Unpublished.STATE_METHOD),
             p.load(kit, Unpublished.PARSE_BCI, 4),
@@ -84,9 +83,9 @@ public final class Kits {
 
   /** The constant node for C2's view of a class. */
   public static Word classOf(Procedure p, Word kit, Word view) {
-    Word type = p.call(Libjvm.symbol(Unexported.TYPE_KLASS_PTR_MAKE), view, Word.ZERO);
+    Word type = p.call(Unexported.TYPE_KLASS_PTR_MAKE, view, Word.ZERO);
     Word values = p.load(kit, Unpublished.KIT_VALUES);
-    return p.call(Libjvm.symbol(Unexported.PHASE_VALUES_MAKECON), values, type);
+    return p.call(Unexported.PHASE_VALUES_MAKECON, values, type);
   }
 
   private static Word argument(Procedure p, Word state, Word map, int index) {

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -37,26 +36,22 @@ public final class LoadedClasses {
     // The agent's environment is only there to call malloc through.
     Word failure =
         p.call(
-            Libjvm.symbol(Unexported.JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES),
-            Word.ZERO,
-            countAt,
-            handlesAt);
+            Unexported.JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES, Word.ZERO, countAt, handlesAt);
     p.jumpUnlessZero(p.low(failure, 4), failed);
     Word left = p.load(countAt, 0, 4);
     Word handles = p.load(handlesAt, 0);
     VmProcedure.leaveVm(p, vm.thread);
-    Word array =
-        p.call(Libjvm.symbol(Unexported.JNI_NEW_OBJECT_ARRAY), jni, left, vm.one, Word.ZERO);
+    Word array = p.call(Unexported.JNI_NEW_OBJECT_ARRAY, jni, left, vm.one, Word.ZERO);
     p.jumpIfZero(array, done);
     Label next = p.here();
     p.jumpIfZero(left, done);
     p.set(left, p.add(left, -1));
     Word type = p.load(p.add(handles, p.shift(left, 3)), 0);
-    p.call(Libjvm.symbol(Unexported.JNI_SET_OBJECT_ARRAY_ELEMENT), jni, array, left, type);
+    p.call(Unexported.JNI_SET_OBJECT_ARRAY_ELEMENT, jni, array, left, type);
     p.jump(next);
     p.mark(done);
     VmProcedure.enterVm(p, vm.thread);
-    p.call(Libjvm.symbol(Unexported.OS_FREE), handles);
+    p.call(Unexported.OS_FREE, handles);
     vm.give(array);
     p.mark(failed);
     return vm.finish();

@@ -133,8 +133,7 @@ public final class Loaders {
     Label loop = p.here();
     vm.giveIfZero(p.load(data, NEXT), count); // The boot loader's comes last.
     vm.giveIfZero(p.subtract(vm.b, count), count);
-    p.jumpUnlessZero(
-        p.load(data, VmTables.offset("ClassLoaderData::_has_class_mirror_holder"), 1), next);
+    p.jumpUnlessZero(p.load(data, "ClassLoaderData::_has_class_mirror_holder", 1), next);
     p.store(p.add(vm.a, p.shift(count, 3)), 0, data);
     p.set(count, p.add(count, 1));
     p.mark(next);

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -66,10 +65,7 @@ final class Pins {
     Label stale = p.label();
     p.jumpIf(p.load(Word.of(Vm.REDEFINITIONS), 0), Test.UNEQUAL, vm.b, stale);
     Word klass = p.load(p.load(vm.one, 0), VmClass.KLASS);
-    p.call(
-        Libjvm.symbol(Unexported.CONSTANT_POOL_HANDLE_NEW),
-        vm.a,
-        vm.handleOf(p.load(klass, VmClass.POOL)));
+    p.call(Unexported.CONSTANT_POOL_HANDLE_NEW, vm.a, vm.handleOf(p.load(klass, VmClass.POOL)));
     vm.give(p.load(klass, VmClass.METHODS));
     p.mark(stale);
     return vm.finish();
@@ -82,7 +78,7 @@ final class Pins {
     Label loop = p.here();
     vm.giveIfZero(p.subtract(vm.b, vm.a), Word.ZERO);
     p.set(vm.b, p.add(vm.b, -HANDLE));
-    p.call(Libjvm.symbol(Unexported.CONSTANT_POOL_HANDLE_END), vm.b);
+    p.call(Unexported.CONSTANT_POOL_HANDLE_END, vm.b);
     p.jump(loop);
     return vm.finish();
   }

@@ -26,7 +26,7 @@ public final class Prefixes {
     Label no = p.label();
     Word symbol = p.argument(0);
     Word size = p.argument(2);
-    p.jumpIf(p.load(symbol, VmTables.offset("Symbol::_length"), 2), Test.BELOW, size, no);
+    p.jumpIf(p.load(symbol, "Symbol::_length", 2), Test.BELOW, size, no);
     Word text = p.add(symbol, VmTables.offset("Symbol::_body"));
     p.jumpUnlessZero(p.low(p.call(Native.function("memcmp"), text, p.argument(1), size), 4), no);
     p.give(Word.ONE);

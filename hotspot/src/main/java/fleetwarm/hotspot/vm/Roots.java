@@ -2,7 +2,6 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -35,7 +34,7 @@ public final class Roots {
   /** A global JNI handle, for good. */
   public static long handleOf(Object object) {
     Procedure p = new Procedure();
-    p.give(p.call(Libjvm.symbol(Unexported.JNI_NEW_GLOBAL_REF), p.argument(0), p.argument(3)));
+    p.give(p.call(Unexported.JNI_NEW_GLOBAL_REF, p.argument(0), p.argument(3)));
     return Native.run(p.finish(), object, null, 0, 0);
   }
 
@@ -52,7 +51,7 @@ public final class Roots {
   /** In the VM: the address of the object of a JNI handle, a global one or this thread's. */
   public static Word resolve(Procedure p, Word handle) {
     return Zgc.IS_ON
-        ? p.call(Libjvm.symbol(Unexported.JNI_HANDLES_RESOLVE_EXTERNAL_GUARD), handle)
+        ? p.call(Unexported.JNI_HANDLES_RESOLVE_EXTERNAL_GUARD, handle)
         : p.load(p.and(handle, ~Unpublished.HANDLE_KIND), 0);
   }
 
@@ -77,7 +76,7 @@ public final class Roots {
   static void refresh(Procedure p, Word thread) {
     if (Zgc.IS_ON) {
       p.call(
-          Libjvm.symbol(Unexported.STACK_WATERMARK_SET_START_PROCESSING),
+          Unexported.STACK_WATERMARK_SET_START_PROCESSING,
           thread,
           Word.of(Unpublished.WATERMARK_OF_COLLECTOR));
     }

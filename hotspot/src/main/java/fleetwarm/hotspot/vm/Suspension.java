@@ -13,7 +13,6 @@ import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.Symbols;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
-import fleetwarm.hotspot.machine.VmTables;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,10 +102,10 @@ public final class Suspension {
     p.store(looker, 0, vm.thread);
     p.store(findings, 0, Word.ZERO);
     Word handle = p.buffer(LIST_BYTES);
-    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_NEW), handle, vm.thread);
-    p.call(Libjvm.symbol(Unexported.HANDSHAKE_EXECUTE_FOR_ALL), Word.of(closure(stopping())));
+    p.call(Unexported.THREADS_LIST_HANDLE_NEW, handle, vm.thread);
+    p.call(Unexported.HANDSHAKE_EXECUTE_FOR_ALL, Word.of(closure(stopping())));
     releaseHolders(p, p.load(handle, Unpublished.HANDLE_LIST), vm.other);
-    p.call(Libjvm.symbol(Unexported.THREADS_LIST_HANDLE_END), handle);
+    p.call(Unexported.THREADS_LIST_HANDLE_END, handle);
     vm.give(p.load(findings, 0));
     return vm.finish();
   }
@@ -135,19 +134,19 @@ public final class Suspension {
     p.jumpUnlessZero(p.load(thread, regions, Integer.BYTES), done);
     Word closure = p.buffer(CLOSURE_FIELDS + Long.BYTES);
     p.store(closure, CLOSURE_FIELDS, Word.ZERO);
-    p.call(Libjvm.symbol(Unexported.SUSPEND_THREAD_HANDSHAKE_DO_THREAD), closure, thread);
+    p.call(Unexported.SUSPEND_THREAD_HANDSHAKE_DO_THREAD, closure, thread);
     p.jumpIfZero(p.load(closure, CLOSURE_FIELDS), done);
     p.setBits(findings, 0, RAN, true);
     p.jump(done);
 
     p.mark(notServices);
     p.jumpIfZero(p.call(isOwn, thread), done);
-    Word state = p.call(Libjvm.symbol(Unexported.THREAD_GET_THREAD_STATUS), objectOf(p, thread));
+    Word state = p.call(Unexported.THREAD_GET_THREAD_STATUS, objectOf(p, thread));
     p.jumpIf(p.low(state, Integer.BYTES), Test.UNEQUAL, Word.of(AT_MONITOR), done);
     p.setBits(findings, 0, BLOCKED, true);
     // This only has it try again. The monitor's next turn may have gone to a virtual thread, which
     // will never take it and wake the rest.
-    p.call(Libjvm.symbol(Unexported.JAVA_THREAD_INTERRUPT), thread);
+    p.call(Unexported.JAVA_THREAD_INTERRUPT, thread);
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();
@@ -156,8 +155,8 @@ public final class Suspension {
   /** Resumes each that holds the lock, or has entered a critical region on its way to the stop. */
   private void releaseHolders(Procedure p, Word list, Word lock) {
     Label done = p.label();
-    Word at = p.load(list, VmTables.offset("ThreadsList::_threads"));
-    Word length = p.load(list, VmTables.offset("ThreadsList::_length"), Integer.BYTES);
+    Word at = p.load(list, "ThreadsList::_threads");
+    Word length = p.load(list, "ThreadsList::_length", Integer.BYTES);
     Word end = p.add(at, p.shift(length, 3));
     Label next = p.here();
     p.jumpIf(at, Test.EQUAL, end, done);
@@ -168,7 +167,7 @@ public final class Suspension {
     long holds = Libjvm.symbol(Unexported.OBJECT_SYNCHRONIZER_CURRENT_THREAD_HOLDS_LOCK);
     Word isCritical = p.load(thread, regions, Integer.BYTES);
     p.jumpIfZero(p.or(p.low(p.call(holds, thread, lock), 1), isCritical), next);
-    Word wasSuspended = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_RESUME), thread, Word.ZERO);
+    Word wasSuspended = p.call(Unexported.JAVA_THREAD_RESUME, thread, Word.ZERO);
     p.jumpIfZero(p.low(wasSuspended, 1), next);
     p.setBits(findings, 0, RAN, true);
     p.jump(next);
@@ -184,14 +183,14 @@ public final class Suspension {
     p.jumpIfZero(p.load(looker, 0), done);
     p.jumpUnlessZero(p.load(thread, regions, Integer.BYTES), done);
     p.jumpIfZero(p.call(isServices, thread), done);
-    p.call(Libjvm.symbol(Unexported.JAVA_THREAD_SUSPEND), thread, Word.ZERO);
+    p.call(Unexported.JAVA_THREAD_SUSPEND, thread, Word.ZERO);
     p.mark(done);
     p.give(Word.ZERO);
     Detours.override(slot, p.finish());
   }
 
   private static Word objectOf(Procedure p, Word thread) {
-    return p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), thread);
+    return p.call(Unexported.JAVA_THREAD_THREAD_OBJ, thread);
   }
 
   private static Word kind(String table) {

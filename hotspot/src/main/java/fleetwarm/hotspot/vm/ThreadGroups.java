@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -15,9 +14,9 @@ public final class ThreadGroups {
   public static long isIn(ThreadGroup group) {
     Procedure p = new Procedure();
     Label no = p.label();
-    Word thread = p.call(Libjvm.symbol(Unexported.JAVA_THREAD_THREAD_OBJ), p.argument(0));
+    Word thread = p.call(Unexported.JAVA_THREAD_THREAD_OBJ, p.argument(0));
     p.jumpIfZero(thread, no);
-    Word its = p.call(Libjvm.symbol(Unexported.THREAD_THREAD_GROUP), thread);
+    Word its = p.call(Unexported.THREAD_THREAD_GROUP, thread);
     p.jumpIf(its, Test.UNEQUAL, Roots.resolve(p, Word.of(Roots.handleOf(group))), no);
     p.give(Word.ONE);
     p.mark(no);

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
@@ -32,10 +31,7 @@ public final class VmAdapters {
     VmProcedure vm = new VmProcedure();
     Word method =
         vm.code.call(
-            Libjvm.symbol(Unexported.SYSTEM_DICTIONARY_FIND_METHOD_HANDLE_INTRINSIC),
-            vm.a,
-            vm.b,
-            vm.thread);
+            Unexported.SYSTEM_DICTIONARY_FIND_METHOD_HANDLE_INTRINSIC, vm.a, vm.b, vm.thread);
     vm.clearException();
     vm.give(method);
     return vm.finish();

@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
@@ -40,7 +39,7 @@ public final class VmStrings {
   private static long lookUp() {
     VmProcedure vm = new VmProcedure();
     Word chars = vm.code.add(vm.code.load(vm.one, 0), Raw.UNSAFE.arrayBaseOffset(char[].class));
-    Word found = vm.code.call(Libjvm.symbol(Unexported.STRING_TABLE_LOOKUP_CHARS), chars, vm.a);
+    Word found = vm.code.call(Unexported.STRING_TABLE_LOOKUP_CHARS, chars, vm.a);
     vm.give(vm.code.call(VmProcedure.MAKE_HANDLE, found));
     return vm.finish();
   }

@@ -2,7 +2,6 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Word;
@@ -97,9 +96,9 @@ public final class VmSymbol {
   private static long intern() {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
-    Word copy = p.call(Libjvm.symbol(Unexported.RESOURCE_ALLOCATE_BYTES), vm.a, Word.ZERO);
+    Word copy = p.call(Unexported.RESOURCE_ALLOCATE_BYTES, vm.a, Word.ZERO);
     p.call(Native.function("memcpy"), copy, p.add(p.load(vm.one, 0), Raw.BYTES), vm.a);
-    vm.give(p.call(Libjvm.symbol(Unexported.SYMBOL_TABLE_NEW_SYMBOL), copy, vm.a));
+    vm.give(p.call(Unexported.SYMBOL_TABLE_NEW_SYMBOL, copy, vm.a));
     return vm.finish();
   }
 }

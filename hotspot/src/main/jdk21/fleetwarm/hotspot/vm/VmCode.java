@@ -29,8 +29,7 @@ public final class VmCode {
   }
 
   public static Word objectBytesOf(Procedure p, Word code) {
-    return p.subtract(
-        p.load(code, METADATA, 4), p.load(code, VmTables.offset("CodeBlob::_data_offset"), 4));
+    return p.subtract(p.load(code, METADATA, 4), p.load(code, "CodeBlob::_data_offset", 4));
   }
 
   public static Word metadataOf(Procedure p, Word code) {
@@ -39,15 +38,15 @@ public final class VmCode {
 
   /** The address of its table with a {@code PcDesc} for each call. */
   public static Word callsOf(Procedure p, Word code) {
-    return p.add(code, p.load(code, VmTables.offset("nmethod::_scopes_pcs_offset"), 4));
+    return p.add(code, p.load(code, "nmethod::_scopes_pcs_offset", 4));
   }
 
   public static Word callsEndOf(Procedure p, Word code) {
-    return p.add(code, p.load(code, VmTables.offset("nmethod::_dependencies_offset"), 4));
+    return p.add(code, p.load(code, "nmethod::_dependencies_offset", 4));
   }
 
   public static Word scopesOf(Procedure p, Word code) {
-    return p.load(code, VmTables.offset("CompiledMethod::_scopes_data_begin"));
+    return p.load(code, "CompiledMethod::_scopes_data_begin");
   }
 
   public static Word metadataBytesOf(Procedure p, Word code) {
@@ -56,7 +55,7 @@ public final class VmCode {
 
   /** Code that lists them bets on each, its own method too, and these bets come first. */
   public static void jumpUnlessListsInlined(Procedure p, Word code, Label target) {
-    Word bets = p.add(code, p.load(code, VmTables.offset("nmethod::_dependencies_offset"), 4));
+    Word bets = p.add(code, p.load(code, "nmethod::_dependencies_offset", 4));
     Word kind = p.and(p.load(bets, 0, 1), Unpublished.DEPENDENCY_KIND_BITS);
     p.jumpIf(kind, Test.UNEQUAL, Word.of(Unpublished.DEPENDENCY_ON_BYTECODE), target);
   }

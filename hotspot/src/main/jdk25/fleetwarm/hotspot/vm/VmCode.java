@@ -46,8 +46,7 @@ public final class VmCode {
   /** The address of its table of classes and methods. */
   public static Word metadataOf(Procedure p, Word code) {
     return p.add(
-        p.load(code, VmTables.offset("CodeBlob::_mutable_data")),
-        p.load(code, VmTables.offset("CodeBlob::_relocation_size"), 4));
+        p.load(code, "CodeBlob::_mutable_data"), p.load(code, "CodeBlob::_relocation_size", 4));
   }
 
   public static Word metadataBytesOf(Procedure p, Word code) {
@@ -73,6 +72,6 @@ public final class VmCode {
 
   private static void jumpIfKind(Procedure p, Word blob, String kind, Label target) {
     Word wanted = Word.of(VmTables.constant("CodeBlobKind::".concat(kind)));
-    p.jumpIf(p.load(blob, VmTables.offset("CodeBlob::_kind"), 1), Test.EQUAL, wanted, target);
+    p.jumpIf(p.load(blob, "CodeBlob::_kind", 1), Test.EQUAL, wanted, target);
   }
 }
