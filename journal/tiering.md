@@ -19,7 +19,7 @@ The sweep ran cache-free instances of full Lanternpay on one core each, four at 
 
 Our guess was 64. The curve is flat from 16 to 64, with 16 and 32 about 5% ahead, and we took 32. The optimizer's 14 to 17 s
 are the same at any threshold, since every flow gets hot in the end. The loop threshold and the exit limit were not swept.
-`-Dfleetwarm.hotCalls=N` in `FLEETWARM_JAVA_OPTS` repeats the sweep.
+To repeat the sweep, change `Thresholds.standard`.
 
 ## Routines that are only ever inlined
 

@@ -78,11 +78,6 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, start, start + length);
   }
 
-  /** Copies the next bytes to {@code target}, from {@code at} on. */
-  public void copyTo(byte[] target, int at, int length) {
-    System.arraycopy(buffer, skip(length), target, at, length);
-  }
-
   public byte[] bytes() {
     return raw(count());
   }

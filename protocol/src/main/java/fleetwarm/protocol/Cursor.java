@@ -22,10 +22,6 @@ public record Cursor(long chain, byte[] position) {
     return new Cursor(chain, new ByteWriter().u8(0).unsigned(ms).toByteArray());
   }
 
-  public boolean isStart() {
-    return chain == 0 && position.length == 0;
-  }
-
   public boolean looksBack() {
     return position.length > 1 && position[0] == 0;
   }

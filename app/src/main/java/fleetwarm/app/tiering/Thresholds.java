@@ -9,12 +9,9 @@ package fleetwarm.app.tiering;
  * @param exitLimit code that exits this often within {@code exitWindow} entries is discarded
  */
 public record Thresholds(int hotCalls, int hotJumps, int exitLimit, int exitWindow) {
-  /** Returns the defaults, which the host's system properties can override for a sweep. */
+  /** See journal/tiering.md. */
   public static Thresholds standard() {
     return new Thresholds(
-        Integer.getInteger("fleetwarm.hotCalls", 32),
-        Integer.getInteger("fleetwarm.hotJumps", 2000),
-        Integer.getInteger("fleetwarm.exitLimit", 32),
-        Integer.getInteger("fleetwarm.exitWindow", 4096));
+        /* hotCalls= */ 32, /* hotJumps= */ 2000, /* exitLimit= */ 32, /* exitWindow= */ 4096);
   }
 }

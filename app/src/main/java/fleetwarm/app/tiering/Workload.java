@@ -34,14 +34,6 @@ final class Workload {
     return units;
   }
 
-  /** Leaves out the work so far. */
-  void restart() {
-    gather();
-    open = new long[0];
-    last = open;
-    calls = 0;
-  }
-
   /** Returns the share from 0 to 1, or -1 if there has been too little work to tell. */
   double savedShare() {
     gather();

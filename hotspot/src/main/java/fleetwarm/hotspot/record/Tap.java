@@ -27,9 +27,6 @@ public final class Tap implements AutoCloseable {
   /** A compile, by the {@link VmMethod#id} of its method and HotSpot's number. */
   public record Taken(long method, int compileId) {}
 
-  /** The last compile that may have started before the hooks were in. */
-  public final int lastUntraced;
-
   private final long open = Raw.allocate(Long.BYTES);
   private final long scratch = Raw.allocate(Long.BYTES);
   private final long nothing = Raw.allocate(Long.BYTES);
@@ -52,7 +49,7 @@ public final class Tap implements AutoCloseable {
       hooks.install();
       pause.awaitAll();
       Steering.prepare(hooks.key);
-      lastUntraced = lastCompile();
+
     } catch (RuntimeException | Error e) {
       close();
       throw e;
