@@ -5,16 +5,11 @@ import fleetwarm.node.cli.Seeding.Outcome;
 import fleetwarm.node.cli.Seeding.Verdict;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "await",
@@ -29,10 +24,9 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExample:%n",
     footer =
         "  fleetwarm await --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --run 1187 --timeout 10m")
-final class AwaitCommand implements Callable<Integer> {
+final class AwaitCommand extends CacheCommand {
   private static final int POLL_MS = 250;
 
-  @Mixin CacheOptions cache = new CacheOptions();
   @Mixin RunOptions run = new RunOptions();
 
   @Option(
@@ -51,11 +45,9 @@ final class AwaitCommand implements Callable<Integer> {
   @Option(names = "--latest", hidden = true)
   boolean takesLatest;
 
-  @Spec @Nullable CommandSpec spec;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    CommandLine command = commandLine();
     run.check(command);
     if (isAutomatic && command.getParseResult().hasMatchedOption("--run")) {
       throw new ParameterException(command, "Give either --run or --auto-seed");

@@ -9,17 +9,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "expire",
@@ -34,8 +29,7 @@ import picocli.CommandLine.Spec;
       "  ledger  never",
       "  *       unused-for 7d     # Every other service"
     })
-final class ExpireCommand implements Callable<Integer> {
-  @Mixin CacheOptions cache = new CacheOptions();
+final class ExpireCommand extends CacheCommand {
 
   @Option(
       names = "--policy",
@@ -50,11 +44,9 @@ final class ExpireCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only list what would be retired.")
   boolean dryRun;
 
-  @Spec @Nullable CommandSpec spec;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    CommandLine command = commandLine();
     Policy policy = Policy.read(file);
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = Survey.ofAll(admin, null);

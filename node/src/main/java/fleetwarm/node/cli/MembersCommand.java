@@ -11,17 +11,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "members",
@@ -34,7 +28,7 @@ import picocli.CommandLine.Spec;
     },
     footerHeading = "%nExamples:%n",
     footer = {"  fleetwarm members add d:7400 e:7400", "  fleetwarm members remove a:7400"})
-final class MembersCommand implements Callable<Integer> {
+final class MembersCommand extends CacheCommand {
   private static final long HEARTBEATS_TO_LEAVE = 6;
 
   @Parameters(
@@ -50,8 +44,6 @@ final class MembersCommand implements Callable<Integer> {
       description = "Nodes, each under its own name.")
   List<String> nodes = List.of();
 
-  @Mixin CacheOptions cache = new CacheOptions();
-
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
@@ -64,11 +56,9 @@ final class MembersCommand implements Callable<Integer> {
       description = "With remove: pass over names that were never members.")
   boolean ifMember;
 
-  @Spec @Nullable CommandSpec spec;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    CommandLine command = commandLine();
     if (!action.matches("|add|remove") || action.isEmpty() != nodes.isEmpty()) {
       throw new ParameterException(command, "Give 'add' or 'remove' and some nodes, or neither");
     }

@@ -4,17 +4,11 @@ import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** Saves a build's pin, or its removal, on a majority. */
-abstract class PinCommand implements Callable<Integer> {
+abstract class PinCommand extends CacheCommand {
   @Command(
       name = "pin",
       description =
@@ -38,12 +32,8 @@ abstract class PinCommand implements Callable<Integer> {
     }
   }
 
-  @Mixin CacheOptions cache = new CacheOptions();
-
   @Parameters(paramLabel = "BUILD", description = Survey.BUILD_HELP)
   String wanted = "";
-
-  @Spec @Nullable CommandSpec spec;
 
   private final boolean pinned;
 
@@ -75,6 +65,6 @@ abstract class PinCommand implements Callable<Integer> {
       admin.unpin(build, survey.cluster());
     }
     String done = pinned ? "pinned " : "unpinned ";
-    Objects.requireNonNull(spec).commandLine().getOut().println(done + Survey.title(build));
+    commandLine().getOut().println(done + Survey.title(build));
   }
 }

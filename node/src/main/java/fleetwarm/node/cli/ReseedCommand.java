@@ -4,14 +4,8 @@ import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "reseed",
@@ -21,13 +15,10 @@ import picocli.CommandLine.Spec;
     },
     footerHeading = "%nExample:%n",
     footer = "  fleetwarm reseed --cache a:7400,b:7400,c:7400 pay-1.4.1")
-final class ReseedCommand implements Callable<Integer> {
-  @Mixin CacheOptions cache = new CacheOptions();
+final class ReseedCommand extends CacheCommand {
 
   @Parameters(paramLabel = "BUILD", description = Survey.BUILD_HELP)
   String wanted = "";
-
-  @Spec @Nullable CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -36,8 +27,7 @@ final class ReseedCommand implements Callable<Integer> {
       builds.forEach(ReseedCommand::check);
       for (Build build : builds) {
         admin.reseed(build);
-        Objects.requireNonNull(spec)
-            .commandLine()
+        commandLine()
             .getOut()
             .println("the next starts of " + Survey.title(build) + " will seed it again");
       }

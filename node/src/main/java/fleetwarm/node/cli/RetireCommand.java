@@ -7,18 +7,15 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "retire",
@@ -36,8 +33,7 @@ import picocli.CommandLine.Spec;
       "  fleetwarm retire --cache a:7400,b:7400,c:7400 pay-1.4.0",
       "  fleetwarm retire --cache a:7400,b:7400,c:7400 --unused-for 7d --keep-last 3 --dry-run"
     })
-final class RetireCommand implements Callable<Integer> {
-  @Mixin CacheOptions cache = new CacheOptions();
+final class RetireCommand extends CacheCommand {
 
   @Parameters(arity = "0..1", paramLabel = "BUILD", description = Survey.BUILD_HELP)
   @Nullable String wanted;
@@ -67,11 +63,9 @@ final class RetireCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only list what would be retired.")
   boolean dryRun;
 
-  @Spec @Nullable CommandSpec spec;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    CommandLine command = commandLine();
     if ((wanted == null) == (unusedFor == null && keepLast == null)) {
       throw new ParameterException(command, "Give either a BUILD, or --unused-for or --keep-last");
     } else if (keepLast != null && keepLast < 0) {

@@ -20,20 +20,15 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "revoke",
@@ -48,13 +43,11 @@ import picocli.CommandLine.Spec;
       "  fleetwarm revoke --cache a:7400,b:7400,c:7400 pay-1.4.2",
       "  fleetwarm revoke --cache a:7400,b:7400,c:7400 --expect 800 pay-1.4.2"
     })
-final class RevokeCommand implements Callable<Integer> {
+final class RevokeCommand extends CacheCommand {
   private static final int POLL_MS = 100;
 
   /** An instance that is in touch drops its code within this time. */
   private static final Duration DROP_TIME = Duration.ofSeconds(2);
-
-  @Mixin CacheOptions cache = new CacheOptions();
 
   @Parameters(
       paramLabel = "BUILD",
@@ -85,8 +78,6 @@ final class RevokeCommand implements Callable<Integer> {
   @Option(names = "--ended", hidden = true)
   List<String> ended = new ArrayList<>();
 
-  @Spec @Nullable CommandSpec spec;
-
   /**
    * What one round of questions has shown.
    *
@@ -97,7 +88,7 @@ final class RevokeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    CommandLine command = commandLine();
     checkOptions(command);
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {

@@ -18,17 +18,12 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
@@ -40,11 +35,9 @@ import picocli.CommandLine.Spec;
     },
     footerHeading = "%nExample:%n",
     footer = "  fleetwarm status --cache a:7400,b:7400,c:7400")
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand extends CacheCommand {
   private static final int MAIN_REASONS = 3;
   private static final Gson GSON = new GsonBuilder().setPrettyPrinting().create();
-
-  @Mixin CacheOptions cache = new CacheOptions();
 
   @Parameters(
       paramLabel = "BUILD",
@@ -54,8 +47,6 @@ final class StatusCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Print one JSON object in place of tables.")
   boolean json;
-
-  @Spec @Nullable CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -73,8 +64,7 @@ final class StatusCommand implements Callable<Integer> {
         fleets.stream()
             .filter(fleet -> wanted == null || shown.containsKey(fleet.fingerprint()))
             .toList();
-    PrintWriter out =
-        new PrintWriter(new BufferedWriter(Objects.requireNonNull(spec).commandLine().getOut()));
+    PrintWriter out = new PrintWriter(new BufferedWriter(commandLine().getOut()));
     if (json) {
       GSON.toJson(toJson(survey, builds, fleets), out);
       out.println();

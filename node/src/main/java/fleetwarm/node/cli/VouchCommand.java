@@ -6,14 +6,9 @@ import fleetwarm.node.cli.Seeding.Report;
 import fleetwarm.protocol.Run;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "vouch",
@@ -25,14 +20,12 @@ import picocli.CommandLine.Spec;
     },
     footerHeading = "%nExample:%n",
     footer = "  fleetwarm vouch --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --run 1187")
-final class VouchCommand implements Callable<Integer> {
-  @Mixin CacheOptions cache = new CacheOptions();
+final class VouchCommand extends CacheCommand {
   @Mixin RunOptions run = new RunOptions();
-  @Spec @Nullable CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandLine command = Objects.requireNonNull(spec).commandLine();
+    CommandLine command = commandLine();
     run.check(command);
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = new Survey(admin.status(run.name, /* hurries= */ false));
