@@ -11,7 +11,9 @@ import java.util.List;
 
 /**
  * With {@code -Dfleetwarm.receipts=FILE}, appends a line for each saved publish: its build's
- * fingerprint and its name. An audit can then ask the cache for each.
+ * fingerprint and its name. An audit can then ask the cache for each. It is off since the file
+ * grows for ever, and the publisher would wait for a disk. Turn it on only for such an audit, as
+ * the lab does: see journal/rollouts.md.
  */
 final class Receipts {
   private Receipts() {}

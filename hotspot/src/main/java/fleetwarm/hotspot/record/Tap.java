@@ -49,7 +49,6 @@ public final class Tap implements AutoCloseable {
       hooks.install();
       pause.awaitAll();
       Steering.prepare(hooks.key);
-
     } catch (RuntimeException | Error e) {
       close();
       throw e;
