@@ -20,7 +20,7 @@ The side feed and the watch for revocations became one kind of poll. Their two t
 
 The first version emptied its queue with `clear`, which the agent's stand-in for that queue refuses. No unit test can see that, and every case with a real agent did.
 
-It also read all of a side poll before any more of the pack. `ColdBoot`, whose fake node answers such a poll with the whole pack, then took 1.5 s for 12 MB on one core, against 1.15 s. The two now take turns, as the threads did. With side polls that bring nothing, 28 runs each on a busy machine took 0.8 to 1.5 s before and 0.9 to 1.5 s after, with medians of 1.05 and 1.15 s. Such a start has one thread less. It loads three more of the client's classes, and about as many in all.
+It also read all of a side poll before any more of the pack. `ColdBoot`, whose fake node answers such a poll with the whole pack, then took 1.5 s for 12 MB on one core, against 1.15 s. The two now take turns, as the threads did. With side polls that bring nothing, 28 runs each on a busy machine took 0.8 to 1.5 s before and 0.9 to 1.5 s after, with medians of 1.05 and 1.15 s. [That was noise](reviews/following-as-a-machine.md). Such a start has one thread less. It loads three more of the client's classes, and about as many in all.
 
 ## Leaving a slow node
 
@@ -36,7 +36,7 @@ Old and new ran alternately on seven cores of a busy machine. The table has the 
 | Their second herd | 3.6, 3.8, 3.2 | 6.2, 4.8, 3.8 |
 | Their third herd | 3.1, 3.4, 2.2 | 2.9, 2.8, 2.9 |
 
-In the overloaded herds both sent the same bytes within 0.2%. The second herd was later with the new rule in each run and the first sooner, which was not explained. Nor was it traced why packs take 1.2 s after the outage, where the model needs under 0.5.
+In the overloaded herds both sent the same bytes within 0.2%. The second herd was later with the new rule in each run and the first sooner, [probably as the nodes were less warm](reviews/following-as-a-machine.md). Nor was it traced why packs take 1.2 s after the outage, where the model needs under 0.5.
 
 ## Cases that became unit tests
 
@@ -57,4 +57,4 @@ Each bug was planted in today's code, and the script was deleted only after its 
 | `herd-stays-at-a-slow-node` | 32 | A trial lasts four times an answer. | `FollowingTest.boot_thinNodeInAHerd…` |
 | `broken-download-starts-over` | 18 | The node as it was, serving an outgrown pack. The script passed six times of six with it. | `StoredPacksTest.download_beginsJust…` |
 
-`learned-name-displaces-a-working-address` stays, since its twin passed with the planted bug. `buffering-proxy-hides-a-healthy-cache` and `late-answer-keeps-follower-at-slow-node` have twins that fail, but stay to test the driver's sockets.
+`learned-name-displaces-a-working-address` stays, since its twin passed with the planted bug. `buffering-proxy-hides-a-healthy-cache` and `late-answer-keeps-follower-at-slow-node` have twins that fail, but stay to test the driver's sockets. [The review](reviews/following-as-a-machine.md) brought the table's last three scripts back.

@@ -17,4 +17,4 @@ and nodes get entries in different orders, so a follower that moves would always
 
 **A false pass.** For a while the case passed, because the follower left the broken link for the lone node's own name. Clients call a lone node only at the given addresses again, so such cases meet their faults.
 
-**Test.** `StoredPacksTest` holds both fixes, and [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).
+**Test.** `StoredPacksTest` holds both fixes. `faults/client/broken-download-starts-over` shows what stays, with a node that has another pack.

@@ -1,4 +1,4 @@
-# A herd stays at a slow node
+# Open in part: a herd stays at a slow node
 
 **Found by** a model, by reading. It was a known issue without a case.
 
@@ -14,4 +14,4 @@
 
 **What failed.** [Ending a trial early](../patches/leave-a-steady-trickle-early.patch) if the node sends without a pause but hopelessly slowly. On three busy cores and with no outage, the last pack took 1.0 to 2.2 s with it and 1.1 to 2.3 s without, in six runs each. After the outage it once took 4.4 s with it.
 
-**Test.** `FollowingTest`, which replaced the case.
+**Test.** `FollowingTest` holds the rule. `faults/deadlines/herd-stays-at-a-slow-node` still fails on crowded cores.

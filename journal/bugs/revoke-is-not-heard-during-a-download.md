@@ -10,4 +10,4 @@
 
 **Cost.** A thread, a connection and a request a second during such a download. Through a relay it starts only between two segments.
 
-**Test.** `FollowingTest`, which [replaced the case](../following-as-a-machine.md#cases-that-became-unit-tests).
+**Test.** `FollowingTest`, and over sockets `faults/client/revoke-is-not-heard-during-a-download`.
