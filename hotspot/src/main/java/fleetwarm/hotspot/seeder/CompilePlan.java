@@ -329,7 +329,10 @@ final class CompilePlan {
     } else if (stage == Stage.LUKEWARM && !early.isEmpty()) {
       if (hurries || nowNs - earlyNs >= EARLY_NS) {
         if (hurries || ++returns <= MOST_RETURNS) {
-          lukewarm.addAll(early.reversed());
+          // A reversed view would load classes of the JDK's on our thread.
+          while (!early.isEmpty()) {
+            lukewarm.add(early.removeLast());
+          }
         }
         early.clear();
       }
