@@ -90,8 +90,8 @@ No start waited. Its core was busy throughout, so the way to gain is to give eac
 | 18 and 14 drawn controls | 1.0 | 0.8 | They run as plain `java`. |
 | 30 starts in the outage | 0.6 | 0.6 | The fault |
 
-- **Early starts of a first release were worse off than plain `java`.** Those of the first 25 s failed to serve 61 s and settled at 83%. Those until 50 s settled at 88%, and those until 80 s at 96%. In the unseeded herd every start is such a one, and at its 89.6% a fleet of 4,000 would need 460 more cores. c7e9143e was made for this, and has not run at this size.
-- **Seeding is slow, and is repeated.** Each of 13 seeders compiled about 5,000 methods for two builds that differ in one literal, and 29% of those compiles were dropped because another seeder had published the method. None was done when its load fell to 100 requests a second at 145 s, and `status` still showed 0% seeded ten minutes later. The last publishes came when they were stopped.
+- **Early starts of a first release were worse off than plain `java`.** Those of the first 25 s failed to serve 61 s and settled at 83%. Those until 50 s settled at 88%, and those until 80 s at 96%. In the unseeded herd every start is such a one, and at its 89.6% a fleet of 4,000 would need 460 more cores. c7e9143e was made for this, and [ran later](#the-question-again-at-b534af4c).
+- **Seeding is slow, and is repeated.** Each of 13 seeders compiled about 5,000 methods for two builds that differ in one literal, and 29% of those compiles were dropped because another seeder had published the method. Their load fell to 100 requests a second at 145 s, and the last publishes came when they were stopped.
 - **The last packs** were those of starts in the outage, or cut off from a majority.
 - **The slow late starts were on busy hosts.** They compiled no more than the others, but lost their core for 25 to 28 s of their 145, where the mean is 13. Eight of the first release's 18 were on one machine.
 - **The nodes write far more than they store.** They hold 190 MB each after a release, and wrote 20 GB in all. After the next release's seeding had levelled off, they still wrote 24 MB a second, [mostly for the recorder's retirements](reviews/large-stores-and-packs.md#why-the-nodes-wrote-so-much). A power loss cut their stored packs short, and they built them again.
@@ -125,3 +125,52 @@ These are extrapolated. While 800 start in ten minutes, the starts save 38 cores
 ## The question again, at b534af4c
 
 Since that table, early starts and seeders compile differently, entries make fewer claims, the client follows with a new state machine, and the nodes renew outgrown packs and commit at a flat cost. What do they change at full size, and do the promises still hold under the same faults? Both releases run again as above. An unseeded herd of 200, with five nodes of its own, is enough to show whether its starts still settle below plain `java`.
+
+The commands, the faults and the recorder's load were the same, on new machines. The herd of 200 ran at both commits on the same machines, one after the other, while the first release ran on others. Each case ran once.
+All 3,109 million answers at b534af4c matched plain `java`'s, no start failed, and all 80,162 saved publishes were fetched by name. The recorder's promises held in every run.
+
+| 196bc641 → b534af4c | First release | Next release | Unseeded herd of 200 |
+| --- | --- | --- | --- |
+| **Lost capacity a start, mean, with the nodes (s)** | 13.8 → **13.7** | 10.6 → **10.3** | 47.1 → **48.9** |
+| Times the limit | 7.7 → 7.6 | 6.3 → 6.1 | 24 → 25 |
+| Plain `java` (s) | 42.6 → 44.6 | 41.7 → 43.7 | 43.1 → 43.1 |
+| Not served in 145 s (s) | 14.7 → 13.0 | 7.9 → 10.4 | 58.7 → 52.2 |
+| The same, by plain `java` | 46.8 → 49.3 | 46.0 → 49.1 | 45.0 → 45.2 |
+| Steady speed, % of plain `java`'s | 99.1 → 100.6 | 102.6 → 101.0 | **89.9 → 99.6** |
+| The same, of starts in the first 25 s that do not seed | **83 → 93** | 92 → 99 | 90 → 100 |
+| Starts that never held 90% | 35 → 19 | 39 → 10 | 60 → 3 |
+| **Seconds from a launch: 50%; 90%; the last** (b534af4c) | | | |
+| The agent runs | 0.27; 0.33; 0.7 | 0.26; 0.32; 0.5 | 0.28; 0.36; 0.6 |
+| The pack is complete | 2.0; 2.6; 32 | 1.9; 2.4; 32 | 0.5; 0.7; 0.9 |
+| The first answer | 4.6; 6.2; 10 | 4.3; 5.5; 10 | 5.8; 7.4; 10 |
+| Full speed | 9.4; 44; 127 | 7.8; 20; 110 | 63; 83; 127 |
+| Full speed, of a seeder | 122; 129; 137 | 79; 91; 113 | 108; 127; 127 |
+| **Single requests (ms): typical; slowest 1%; the last** (b534af4c) | | | |
+| A fetch | 7; 32; 348 | 7; 31; 343 | 7; 47; 124 |
+| A publish | 13; 66; 244 | 14; 277; 377 | 13; 198; 242 |
+| From a save to a follower | 35; 126; 232 | 38; 125; 325 | 22; 91; 169 |
+| **A start's core until full speed, quickest 90% (s)** | 11.7 → 11.5 | 9.2 → 8.2 | 60.3 → 62.4 |
+| Computing: the service; the agent; C1; C2; the collector | 6.5; 1.6; 0.8; 1.1; 0.3 | 4.6; 1.5; 0.6; 0.4; 0.3 | 32.0; 1.8; 3.5; 21.0; 0.6 |
+| Waiting: for the disk or the cache; for the core | 0.00; 1.1 | 0.00; 0.7 | 0.00; 3.6 |
+| A seeder's peak memory, median (MB) | 424 → 391 | 422 → 389 | 423 → 390 |
+| The nodes' CPU time (s) | 1,867 → 1,920 | 1,912 → 1,919 | 365 → 380 |
+| **Seconds of the mean loss:** later starts | 4.4 → 4.3 | 4.2 → 3.8 | |
+| Early starts | 4.0 → 4.4 | 1.9 → 1.8 | |
+| The nodes | 2.3 → 2.4 | 2.4 → 2.4 | |
+| Seeders; drawn controls; starts in the outage | 1.3; 0.7; 0.6 | 1.0; 0.8; 0.6 | |
+| The slowest 80 starts: early; seeders; drawn controls; others | 48; 12; 10; 10 | 29; 13; 13; 25 | |
+
+The herd's limit is 1.9 s, as 200 starts share its one plain start.
+
+**What changed.** Early starts now settle at or near plain `java`'s speed. They take longer to reach that higher speed, so the loss by a start's own speed did not fall. The losses moved by no more than the machines differ. The next release's old 7.9 s was flattered by slow controls. The slowest 1% of its publishes took 277 ms in place of 48, which we have not explained. A late start of the first release validates for 0.87 s at both commits.
+
+**What stands in the way**
+
+- **Seeding takes longer than a plain warm-up.** A first release's builds were seeded by 204 and 240 s, and the next one's both by 118 s, where plain `java` is warm after 58 s. A seeder's core is full, and it spends 45 s in C2 where plain `java` spends 25. Of its compiles, 36% were dropped as another seeder's. Eleven of the first release's 13 were still below 90% at 145 s, against four before, though the herd's seeders were no slower.
+- **So an unseeded herd still loses more than plain `java`,** by 7 s of work not served. Each start runs 21 s of its own C2 before it is at full speed, and pays 3 s for the agent and 2 s for the nodes.
+- **A late start loses 5.1 to 5.7 s, against a floor of 1.6.** Its core is busy throughout, with 1.6 s in the agent and 1.0 s in the JVM's compilers. That alone is over twice the limit.
+- **The nodes' 2.4 s a start is as before,** and about half of it serves the recorder.
+
+**`savings`** had a verdict on one build of the first release, from 677 s on: 49 CPU seconds saved by a start (27 to 72), at a steady speed of 106% (75 to 150). The lab has 37 s and 101%. The other build had only four controls, and stayed `unknown`. The next release was alike: 45 s (29 to 61) and 115% (69 to 192) for one build, where the lab has 40 s and 101%. So the intervals hold the lab's figures, but are too wide to judge a speed. The herd's three cohorts of 67 are too small to be measured.
+
+**A wrong reading.** We first took "0% seeded" after ten minutes for a seeding that had not ended. At 196bc641 that column stayed at 0% for any automatic seeding, so when those seeders were done is not known.
