@@ -162,7 +162,7 @@ All 3,109 million answers at b534af4c matched plain `java`'s, no start failed, a
 
 The herd's limit is 1.9 s, as 200 starts share its one plain start.
 
-**What changed.** Early starts now settle at or near plain `java`'s speed. They take longer to reach that higher speed, so the loss by a start's own speed did not fall. The losses moved by no more than the machines differ. The next release's old 7.9 s was flattered by slow controls. The slowest 1% of its publishes took 277 ms in place of 48, which we have not explained. A late start of the first release validates for 0.87 s at both commits.
+**What changed.** Early starts now settle at or near plain `java`'s speed, and leave less work undone. They take longer to reach that higher speed, so the loss by a start's own speed hardly fell. In the two releases it moved by less than the machines differ. The next release's old 7.9 s was flattered by slow controls. The slowest 1% of its publishes took 277 ms in place of 48, which we have not explained. A late start of the first release validates for 0.87 s at both commits.
 
 **What stands in the way**
 
