@@ -93,7 +93,7 @@ final class Inventory implements AutoCloseable {
     }
     wasFlawless = flaw == null;
     if (isWholeLook && wasFlawless) {
-      hasLinks = isLarge() && tableBytes.keySet().stream().anyMatch(watch::isLinked);
+      hasLinks = tableBytes.keySet().stream().anyMatch(watch::isLinked);
     }
     return flaw;
   }

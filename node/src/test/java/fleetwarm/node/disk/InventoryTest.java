@@ -101,6 +101,21 @@ class InventoryTest {
   }
 
   @Test
+  void findFlaw_tableWasLinkedWhileTheStoreWasSmall_findsItsCut(@TempDir Path other)
+      throws Exception {
+    db.put(new byte[] {1}, new byte[20_000]);
+    // Below level 0, no later compaction takes it along.
+    db.compactRange();
+    Path twin = Files.createLink(other.resolve("twin"), newest(".sst"));
+    inventory.close();
+    inventory = new Inventory(db, store);
+    beginWatching();
+    makeWatched();
+    spoil(twin, "cut");
+    assertThat(inventory.findFlaw(/* hasWritten= */ false)).isNotNull();
+  }
+
+  @Test
   void findFlaw_watchedStoreWritesToNewLogs_findsNone() throws Exception {
     makeWatched();
     for (int i = 0; i < 5; i++) {
