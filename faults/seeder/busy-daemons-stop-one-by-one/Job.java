@@ -12,6 +12,7 @@ public class Job {
   static final AtomicLongArray STEPS = new AtomicLongArray(DAEMONS);
   static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   static volatile boolean go;
+  static volatile boolean exits;
   static volatile boolean told;
 
   public static void main(String[] args) throws InterruptedException {
@@ -25,6 +26,7 @@ public class Job {
       while (STEPS.get(i) == 0) Thread.sleep(10);
     }
     System.out.println("done");
+    exits = true;
     System.exit(0);
   }
 
@@ -37,7 +39,7 @@ public class Job {
       while (THREADS.getCurrentThreadCpuTime() < end) STEPS.incrementAndGet(self);
       int stopped = 0;
       for (int i = 0; i < DAEMONS; i++) stopped += seen[i] > 0 && seen[i] == STEPS.get(i) ? 1 : 0;
-      if (stopped > DAEMONS / 4 && !told) {
+      if (exits && stopped > DAEMONS / 4 && !told) {
         told = true;
         System.out.println("a daemon works on long after others have been stopped");
       }
