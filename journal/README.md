@@ -75,6 +75,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Starts that meet a half-made pack](half-made-packs.md)
 - [Receivers by calling context](receivers-by-context.md)
 - [Steady speed with receivers by context](steady-speed-with-contexts.md)
+- [Warm starts after the work on seeders](warm-starts-after-the-seeders-work.md)
 - [Woven methods](woven-methods.md)
 - [Repairing a slow build](repairing-a-slow-build.md)
 - [Huge pages by default](huge-pages.md)

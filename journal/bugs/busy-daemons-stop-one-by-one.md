@@ -20,3 +20,5 @@ We did not see the first case fail here, so that it had this cause is inferred f
 **Left.** The holder of the `Cleaner`'s lock is still let go until the next look, 0.2 ms later.
 
 **Test.** `faults/seeder/busy-daemons-stop-one-by-one`, which we saw fail without the fix. It counts turns on one core, and has no limit in time.
+
+That case once failed before its program had begun to exit: a daemon's line came before `done`. So it now counts only turns that end after the exit has begun. We did not find why over 30 daemons stood still that early. A lock, or a jump in one thread's CPU clock, would each explain it.
