@@ -73,8 +73,10 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Where a seeder's time goes](a-seeders-time.md)
 - [Why a seeder that was stopped early gave a bad start](a-stopped-seeder.md)
 - [Starts that meet a half-made pack](half-made-packs.md)
+- [What an early start loses beyond plain `java`](an-early-start.md)
 - [Receivers by calling context](receivers-by-context.md)
 - [Steady speed with receivers by context](steady-speed-with-contexts.md)
+- [The figures of 0.7 for single starts](figures-of-0.7.md)
 - [Warm starts after the work on seeders](warm-starts-after-the-seeders-work.md)
 - [Woven methods](woven-methods.md)
 - [Repairing a slow build](repairing-a-slow-build.md)
@@ -131,6 +133,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Memory with many followed builds](many-followed-builds.md)
 - [Peers race a member's addresses](racing-addresses.md)
 - [A company's load on five nodes](a-companys-load.md)
+- [The cache at a company's size](the-cache-at-a-companys-size.md)
 - [Relays and near nodes](relays-and-near-nodes.md)
 - [Letting old builds expire](expiry.md)
 - [A record for each build, and commands that go by release](a-record-for-each-build.md)
@@ -177,6 +180,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A sandbox for each job](a-sandbox-for-each-job.md)
 - [Finding unsteady tests](unsteady-tests.md)
 - [Whether the steady twins catch their bugs](steady-twins.md)
+- [Why the product did not shrink](a-smaller-product.md)
 
 ## Suspicions
 
@@ -190,6 +194,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 ## Earlier figures
 
 - [The first working version against later ones](baseline.md)
+- [The figures of 0.6](figures-of-0.6.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Earlier figures of one start](figures-of-one-start.md)
 - [Earlier figures of rollouts on the small runtime](figures-of-rollouts.md)

@@ -85,7 +85,7 @@ Three came after the outage: one seeder of a cohort was done, its twin still sai
 
 ## A seeder that was lost during a restart
 
-[The record of requests](independent-check.md) twice left a place vacant for over two minutes. A restarted node heard of the round from the one seeder that was left, and had never known of the other. So it saw no loss, and kept the place for a start that did not come.
+[The record of requests](reviews/record-of-0cb3b017.md) twice left a place vacant for over two minutes. A restarted node heard of the round from the one seeder that was left, and had never known of the other. So it saw no loss, and kept the place for a start that did not come.
 Such a node now gives the place to a running instance too. In a round that a lack has called for, that can cost one running instance its warmth.
 
 ## What outlasts a node

@@ -36,3 +36,15 @@ No test's limits, timing or workload changed for this.
 
 Of the 17 fixed cases that could not fail a run, six were rewritten or replaced along with `await` and the store. `faults/unsteady.txt` names a steady test for each of the other eleven.
 Only the one for the capability was also run on the commit that had its bug, where it fails.
+
+## At release 0.7
+
+The goal is missed: 1,301 jobs take about 730 core-minutes. Those beside each other would need 21 minutes on 32 cores that never rest, and the cases of `faults/deadlines` need 7 more.
+
+| Option | Result |
+| --- | --- |
+| **Refresh the costs that were off by a quarter, from the quicker of two runs** | 31.7 minutes in place of 32.6 before the deadlines, in a model of the scheduler. Exact costs would give 31.2. |
+| `JOBS=30` | 31 minutes in all, in one run. It passed, but some classes took two to three times as long, and came that much nearer to their limits. |
+| Another order of the deadlines | None is shorter. Three cases need all cores, and the longest of the others runs beside the rest. |
+
+Only fewer or smaller jobs would take off much more.

@@ -127,7 +127,7 @@ If a majority restarts while others stay away, also write `Doubt {"startUs":...,
 ## Results
 
 Each ran once: those on virtual machines at commit 52a5438, before release 0.1.0, and the others at 70f5e7e (`cut-networks.sh` at 74af122). Earlier runs, the failed ones too, are in the
-[log of the check](independent-check.md).
+[log of the check](reviews/record-of-0cb3b017.md).
 
 | Run | Nodes | Saved | Slowest fetch | Slowest feed | Result |
 | --- | --- | --- | --- | --- | --- |

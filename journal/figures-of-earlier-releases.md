@@ -223,7 +223,7 @@ How much later the first answer comes on one core than in the plain start of the
 | A guest of one class | 94 to 104 | 0 to 2; 21 to 27 | 15 to 19; 37 to 55 | 15 to 19; 41 to 56 | 16 to 20; 39 to 58 |
 
 The slowest start was 619 ms late. Payments' first answer, at 1e4234f, took 2,198 ms in the median and 3,061 at the p99, and up to 2,263 and 3,532 with a bad cache
-([the method](independent-check.md#the-200-ms)).
+([the method](reviews/record-of-0cb3b017.md#the-200-ms)).
 
 ## Goals
 

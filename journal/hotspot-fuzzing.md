@@ -161,3 +161,9 @@ That falls short of 2,000, and none ran on the last commit. The machine was over
 ## After the bug fixes
 
 `fleetwarm lab fuzz --java --batch 50 --collectors Z,G1,Serial,Z,Parallel` found no fault in seeds 40,000 to 40,199 at bd6ffca1, nor in 40,200 to 40,999 at ababee9c. Both runs were stopped for lack of CPU time, short of the 2,000 seeds that we aim at.
+
+## 2,300 seeds for 0.7
+
+At 160ad050, on Temurin 25.0.3, `fleetwarm lab fuzz --java --batch 50 --collectors Z,G1,Serial,Z,Parallel` found no fault in seeds 70,000 to 72,299. The first 2,000 took 64 minutes on nine cores. Later commits of 0.7 do not change what is compiled or installed.
+
+On conda-forge's 21.0.10 it found none in seeds 80,050 to 80,149, with G1 and the serial collector. Two more batches showed nothing: by mistake they asked for ZGC, which is not served there, so they ran as plain `java` and the fuzzer reported that as 18 faults.

@@ -2,7 +2,7 @@
 
 Model testers found 18 ways to mislead a client about its cluster. Five classes each guessed from the length of `--cache` and two unsealed headers.
 
-Now every answer carries its node's cluster, roster and name under the seal, and `Call` takes them to `Bearings` before any job sees the answer. `Places` knows the addresses, `Allegiance` decides which cluster counts, and `Ways` chooses where to call. [The manual](../docs/network.md#when-an-address-leads-to-another-cluster) has the rules.
+Now every answer carries its node's cluster, roster and name under the seal, and `Call` takes them to `Bearings` before any job sees the answer. `Places` knows the addresses, `Allegiance` decides which cluster counts, and `Ways` chooses where to call. [The protocol's page](../protocol/README.md#which-cluster-a-client-believes) has the rules.
 
 ## Options
 

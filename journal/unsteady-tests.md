@@ -45,7 +45,23 @@ A whole run beside other work then failed `hot-code-lies-among-cold`: its instan
 
 Another run could not set up `literal-outlives-its-plugin`. Its control waited for the code of a large method, whose entry this time claimed a class that only descriptors name, [a known limit](why-code-runs-without-its-entry.md). It now waits for a small method, and counts the other installs. Other cases that wait for a large method can fail in the same way.
 
+## Before release 0.7
+
+| Test | Cause | Cure |
+| --- | --- | --- |
+| `InstallRacesTest` waited minutes for its entry in about one start of eight | C2 inlined the method into the test's caller before it was hot by itself. A seeder with no evidence first sweeps such methods after 120 s, so this is no miss of the product's. With a lower threshold for the caller, three starts of three had no entry after 20 s. | The method is not inlined. Those three starts then took under 3 s, as did 16 ordinary ones. |
+| `start-is-late-on-one-core` | It could not run if its control's noise was over 200 ms and over the delay. In three full runs that noise reached 171 ms. | Any delay over 200 ms is wrong, whatever the noise. The case is open, so that fails no run. |
+| `busy-daemons-stop-one-by-one` | [A stall passed for a stop](bugs/busy-daemons-stop-one-by-one.md). | It asks the VM. |
+
+`WarmStartIT`, `RedeployIT` and `savings-miss-a-slow-build` passed all three runs, and we left them alone. The first two have 900 s for each test. Their classes took at most 221 and 120 s by default, but 520 and 366 s with `JOBS=30`, which gives Maven's job no more of the cores than any case.
+
 ## What it cannot tell
 
 The tool holds up nodes too, so a test that expects no line about the cache fails without a bug. We left those tests and their limits as they are, but for the time that plain `java` gets to replay a seeder's input.
 One run shows a race only if the tool happens to hit it.
+
+## A publish that revokes its own build
+
+`PipelineTest.revoke_byName_coversALaterBuildFromItsFirstEntryOn` once got `REFUSED` where it asked for `SAVED`. Its publish tells the nodes that the build is of a revoked release. The first node to get it revokes the build, and the others refuse the publish if they have copied that by then. A client that follows can also hear of it before its receipt. Both are right, so the test was wrong. This is by reading: 50 repeats on a busy machine did not show it again.
+
+The test now takes either outcome, from a client that does not follow. So each is a majority's word, and the very next fetch must still say "revoked".

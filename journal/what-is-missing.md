@@ -1,43 +1,36 @@
 # What is missing
 
-[The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md) say which goals are met. This is the rest, for whoever goes on.
+[The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md#goals) say which goals are met. This is the rest, for whoever goes on, with the most important first.
 
-**More bugs.** Every group of model testers has found new ones, and most fixes of the kill switch brought one. The last three testers found none in shared code and no lost save. They found four in `revoke` and five around AOT caches, so look there first.
+**Followers can keep a cache overloaded.** With 35,000 of them on a slow network, [their reconnecting outlasted the fault](the-cache-at-a-companys-size.md#a-storm-that-feeds-itself). A longer pause alone would make every follower late after a partition. Untried: asking one node in a round once a whole round has failed, and letting starts and seeders go before followers that have nothing to fetch. A link with a limit on packets should show it on one machine. No run has had 100,000 followers.
 
-**The kill switch** infers an instance's end from how its connection closed, and each node keeps its list in memory. Most of its open bugs have that one cause. [Storing the list](bugs/revoke-forgets-a-silent-instance-at-a-restart.md) made ordinary revokes fail. Nobody has tried a lease, by which an instance drops its code unless a majority renews it. That would end the guessing, but a long outage would then make a fleet cold.
+**A fleet's steady speed is known only to a point or two,** which on 4,000 cores is more than a rollout saves. Single starts are faster than plain `java` on most samples, but [the rollouts](where-the-time-goes.md#what-a-fleet-of-4000-gains) show neither a gain nor a loss.
 
-**AOT caches** may not be worth their bugs. They change what reflection lists, and of the three samples that were timed only shop [still clearly gains](cost-of-the-fixes.md#all-six-samples-at-bd6ffca1). Three fixes are known and not built:
+- `savings` gave no verdict in the last rollouts. It has few controls, and no gauge for the speed of a host, as the lab has.
+- So [the repair](repairing-a-slow-build.md) has worked only in small tests. Nobody has shown twenty sound builds without a false alarm, or `savings` within two points of the lab.
+- Parcels in Tomcat is still slower than plain `java`, and in three runs a next release's code was slower than a first one's, which the rollouts neither confirm nor rule out. Nobody has found out why. No service from outside was timed for 0.7.
 
-- A start could [refuse a fetched file](bugs/unanswered-start-uses-a-revoked-cache.md) that no node confirms.
-- A retire could [remove the file](bugs/retired-cache-of-a-leaked-key-stays-in-use.md), as a purge does.
-- The agent could [tell its own discards from redefinitions](bugs/aot-gives-no-lambdas-beside-the-agent.md), and get the file's lambdas back.
+**Early starts gain nothing.** A seeder [takes twice as long as a plain warm-up](a-seeders-time.md), so the starts beside it compile for themselves, and end with a mixture that is slower than either kind of code. [A patch](an-early-start.md) brings them to about plain `java`'s loss, but no warm instance or deep recursion has met it. To do better, the hot code must exist sooner. Seeders repeat a third of each other's compiles, so divide the hot list first. A pack also counts as whole at the first seeder's heat map, which may be too early.
+
+**A seeded start** loses more than twice its floor on one core. [What is left of the agent](what-is-left-of-the-agent.md) is spread thin. A herd is bound by the nodes' network, and has not run at full size through [relays](relays-and-near-nodes.md).
+
+**A node's costs** are six to eighteen times the goals. [Segments](segments.md) were built, gained 30% at most, and are kept as a patch. The store has never held much more than 6 GB, where the goal is 400.
+
+**A full heap can leave a lock held,** as under hot plain `java`. [Both fixes that work](bugs/full-heap-drops-a-frame-with-a-removed-object.md) make ordinary code slower than plain `java`'s, and are kept as patches.
+
+**The product grew** by about 4,500 lines, where it was to shrink. [Only removing documented features](a-smaller-product.md) would undo that.
+
+**More bugs.** Every group of model testers has found new ones, also in the latest fixes. The last ones found no lost save and no wrong answer. They found bugs in what a name covers, in a seeder's use of `malloc`, in its probe and in [`reseed`](independent-check.md#a-copy-undoes-part-of-a-reseed). [The leads](leads.md) have more.
 
 **The agent** lives inside the service's JVM. Its threads, its classes and its memory can all be noticed there.
 
-**Expiry** keeps one more release for each retired build whose code no node knows, and that count [never falls](bugs/replaced-nodes-forget-retired-releases.md). A cache with a long history from 5a990681 frees little until it is told to ignore that.
-
-**The 2 s** hold only while nodes and clients have CPU time to spare. [The records](independent-check.md) on saturated cores missed them. A company's load has not run with 40,000 followers, nor a change of members under thousands.
-
-**Steady speed** is 99%, and the goal is 110%. [The bug fixes](cost-of-the-fixes.md) cost about two points, and no single fix was timed alone.
-
-- Parcels in Tomcat runs at 96%, and nobody has looked for the cause. Woven methods, proxies' methods and running loops [get no entries](generated-code.md).
-- Floating-point loops with vectors start cold, and so does code for buffers in a service that maps a file. Neither has been timed.
-- [Little is left in folding](what-folding-is-left.md), and [the order of compiles](callees-first.md) gave no speed. Merged profiles and a choice among variants by their speed are untried.
-
-**The start and the rollout.** The agent costs [about four times its floor](a-cheap-agent.md). The earliest starts of a first release [stay slow](slow-starts-of-a-rollout.md), and nothing bounds a seeder's latency. No rollout of 800 instances has run since the bug fixes.
-
-**Other JVMs.** [JDK 21](porting-to-jdk-21.md) seeds and installs, but is switched off. [ZGC](zgc.md) has not been timed since its last fix. The whole suite has run on Temurin alone.
-
-**The deploy.** The chart has run on real kubelets only within one machine, and no Grafana has loaded the dashboard. Few of the alerts have fired in a real Prometheus. The manual has no steps for going back to 5a990681, though a tester's rollback worked.
+**Other JVMs and the deploy.** There is no port to [Arm or other JDKs](porting-to-jdk-21.md#other-jdks), and no real JDK for musl has run. The chart has run on real kubelets only within one machine, and no Grafana has loaded the dashboard. Going back to 0.6 was not part of the last record.
 
 **Tests.**
 
-- Some known issues have no case.
-- The fuzzer has not run 2,000 seeds on today's code. [Its page](hotspot-fuzzing.md) has the count.
-- Some cases of the store and of `revoke` have had fewer than ten runs, and [the reviews](reviews) name the tests that became less strict.
-- With a thousand jobs, [a rare race](unsteady-tests.md) often fails a whole run. The last two such failures were bugs of the product.
-- `unreported-allocation-skips-the-exit` passes without its fix.
-
-**Leads.** The files `suspicions-about-*.md` list what was read and not tried. Two more come from the last record's tester, by reading: `LateRevocations.passOver` may revive a lifted revocation from an old disk, and a paused `--lift` may undo a revoke that came meanwhile.
-
-**Proof.** [The review](hotspot-review.md#unproven) lists what is unproven on the stock JVM. Intel processors have run only under emulation.
+- The checks take over half an hour on 32 cores. Their CPU time alone comes to 21 minutes, and the cases with deadlines need seven more by themselves. To reach 20, protocol cases must move into the simulation.
+- With over a thousand jobs, [a rare race](unsteady-tests.md) can fail a whole run.
+- Most known issues have no case, and nobody has checked that every case fails when no shared code runs.
+- On JDK 21 the checks leave out the integration tests, and most cases of the launcher and the fingerprint.
+- There are still two checkers of records, `lab faults` and `faults/lib/cluster`, and several rigs. The lab's [raises a false alarm](independent-check.md#after-the-last-fix) when a node mends its store in an ambush.
+- [The last record](independent-check.md#not-checked) lists the promises that it did not check.

@@ -174,3 +174,93 @@ The herd's limit is 1.9 s, as 200 starts share its one plain start.
 **`savings`** had a verdict on one build of the first release, from 677 s on: 49 CPU seconds saved by a start (27 to 72), at a steady speed of 106% (75 to 150). The lab has 37 s and 101%. The other build had only four controls, and stayed `unknown`. The next release was alike: 45 s (29 to 61) and 115% (69 to 192) for one build, where the lab has 40 s and 101%. So the intervals hold the lab's figures, but are too wide to judge a speed. The herd's three cohorts of 67 are too small to be measured.
 
 **A wrong reading.** We first took "0% seeded" after ten minutes for a seeding that had not ended. At 196bc641 that column stayed at 0% for any automatic seeding, so when those seeders were done is not known.
+
+## The question a third time, at 160ad050
+
+The release's figures are taken at this commit. Do the gates for a rollout hold at full size, under the same faults, and what does a fleet of 4,000 gain? Both releases, the seeded herd of 800 and the unseeded herd of 200 run again as above. We also sample for the two things that were not explained: the next release's slow publishes, and the seeders that were still slow at 145 s.
+
+The commands and faults were the same, on new virtual machines with AMD EPYC processors of family 25, model 17 (Zen 4), and Temurin 25.0.3. Their hosts were busy: a node lost up to 37% of its cores to them for minutes. Each case ran once. The nodes of [another test](the-cache-at-a-companys-size.md) ran meanwhile, on machines of their own.
+All 2,483 million answers matched plain `java`'s, no start failed, and all 80,737 saved publishes were fetched by name. The recorder's promises held in all four runs.
+
+### The gates
+
+| Gate | Asked | At 160ad050 | |
+| --- | --- | --- | --- |
+| Times less lost than plain `java`, a first release | 4.5 | 3.0 (15.0 s against 45.1); 3.1 to 3.2 without the recorder | **Missed** |
+| The next release | 7 | 4.0 (11.3 s against 45.0); 4.1 to 4.3 without the recorder | **Missed** |
+| Starts of 800 that never held 90%, beyond the controls' share of 3% | None | 21, of which 11 are seeders; 2 | **Missed** |
+| Steady speed of the starts in a first release's first 25 s | 97% | 93%, of 22 starts | **Missed** |
+| A seeded herd of 800 while the two busiest nodes die, of a lone start's loss | 1.1 | 1.50 (6.88 s against 4.59) | **Missed** |
+| Seeding the next release, of the first's time | 35% | By 128 s, against 209 s for one build and over 291 s for the other | **Missed** |
+| A seeder's peak memory, of plain `java`'s, median | 130% | 119% (385 MB against 324) | Met |
+
+### The table
+
+| b534af4c → 160ad050 | First release | Next release | Unseeded herd of 200 |
+| --- | --- | --- | --- |
+| **Lost capacity a start, mean, with the nodes (s)** | 13.7 → **15.0** | 10.3 → **11.3** | 48.9 → **49.2** |
+| Times the limit | 7.6 → 8.3 | 6.1 → 6.7 | 25 → 26 |
+| Plain `java` (s) | 44.6 → 45.1 | 43.7 → 45.0 | 43.1 → 44.3 |
+| Not served in 145 s, without the nodes (s) | 13.8 | 12.0 | 51.1 |
+| The same, by plain `java` | 50.4 | 51.7 | 46.5 |
+| Steady speed, % of the controls' | 100.6 → 99.5 | 101.0 → 97.9 | |
+| Steady speed, % of the twins' | 99.9 | 101.1 | 99.6 → 99.1 |
+| Of starts in the first 25 s that do not seed | 93 → 93 | 99 → 95 | 100 → 100 |
+| Starts that never held 90% | 19 → 45 | 10 → 26 | 3 → 8 |
+| **Seconds from a launch: 50%; 90%; the last** (160ad050) | | | |
+| The pack is complete | 2.0; 2.9; 32 | 1.7; 2.6; 32 | 0.5; 0.7; 1.5 |
+| The first answer | 4.8; 6.6; 14 | 4.2; 5.8; 19 | 5.5; 7.2; 13 |
+| Full speed | 9.5; 55; 141 | 7.5; 25; 135 | 60; 82; 127 |
+| Full speed, of a seeder | 121; 134; 135 | 102; 117; 126 | 107; 119; 119 |
+| Full speed, of a plain control | 66; 85; 111 | 59; 80; 128 | |
+| **Single requests (ms): typical; slowest 1%; the last** (160ad050) | | | |
+| A fetch | 14; 65; 363 | 11; 52; 360 | 11; 88; 179 |
+| A publish | 36; 119; 293 | 29; 121; 484 | 22; 376; 471 |
+| From a save to a follower | 95; 300; 482 | 87; 254; 582 | 42; 147; 253 |
+| **A start's core until full speed, quickest 90% (s)** | 11.5 → 13.2 | 8.2 → 8.4 | 62.4 → 58.9 |
+| Computing: the service; the agent; C1; C2; the collector | 7.1; 1.7; 0.9; 1.6; 0.3 | 4.7; 1.4; 0.6; 0.5; 0.3 | 28.8; 1.5; 3.3; 20.1; 0.5 |
+| Waiting: for the disk or the cache; for the core | 0.00; 1.7 | 0.00; 0.9 | 0.00; 4.6 |
+| The nodes' CPU time (s) | 1,920 → 1,968 | 1,919 → 1,879 | 380 → 386 |
+| **Seconds of the mean loss:** later starts | 4.3 → 4.6 | 3.8 → 4.2 | |
+| Early starts | 4.4 → 5.7 | 1.8 → 2.1 | |
+| The nodes | 2.4 → 2.5 | 2.4 → 2.3 | |
+| Seeders; drawn controls; starts in the outage | 1.1; 0.5; 0.6 | 1.2; 0.8; 0.6 | |
+
+Nothing is better than at b534af4c, and both releases lost about a tenth more. One run on other machines cannot tell that from the hosts. The largest change is in a first release's early starts, whose seeders lost their core for 23 s of 145, against 15 s before. An heir reached its full speed after 102 s in place of 79, on about the same CPU time in its compilers, and we do not know why.
+
+### The seeded herd
+
+Just before the herd, 792 starts ran on the same machines, a machine every quarter of a second. One machine was late, and refused the run. Both columns leave out the drawn controls, which were 25 and 17.
+
+| | Lone starts | The herd |
+| --- | --- | --- |
+| Lost capacity, mean (s) | 4.59 | 6.88 |
+| The pack of 10 MB is complete: 50%; 90%; the last (s) | 1.8; 2.3; 4.3 | 6.5; 9.3; 11.0 |
+| The first answer | 4.1; 5.1; 7.1 | 4.7; 6.5; 9.2 |
+| Full speed | 6.7; 9.8; 21 | 9.5; 12.8; 20 |
+| C1; C2, until then (s) | 0.5; 0.3 | 1.0; 0.8 |
+
+The two nodes fell silent between 1.0 and 2.3 s, so the other three had nearly all of 8 GB to send. Two of them sent 0.4 GB a second, and the third, which lost half of its cores to its host, sent 0.1. Each used about 0.6 cores, so the time went to the tunnels. At 196bc641 the fault came at 3 s, when five nodes had sent half of the packs, and the ratio was 1.09. So the gate depends on the network: it takes packs that are complete in about 3 s, or 7 Gbit/s from each of three nodes. The recorder's slowest fetch took 1.1 s, and its slowest delivery 1.6 s.
+
+### What was unexplained
+
+- **The publishes of 277 ms were the recorder's own.** It begins with a burst on a cold JVM. In that run the burst had 34 of 3,303 publishes, just over 1%, and so it made the percentile. Without the first second, the slowest 1% took 55 ms, against 44 before. The unseeded herd's 376 ms is of a short record too.
+- **A first release's seeders are slow at 145 s because they are still compiling.** Again 11 of 13 were below 90%, at 10 to 69%. Samples every 10 s show C2 taking 0.4 s of each second until the load ends, and going on for 10 to 70 s after it. By then a seeder has spent 44 s in C2, 13 s in the agent and 6 s in C1, where plain `java` spends 31 s in all. Its speed jumps only near the end of that work, which comes at about 145 s, so a few seconds of a busy host decide on which side it falls. Heirs were done in time: 11 of 13 were above 90%.
+- **The recorder costs less than we said.** With no instance, the five nodes used 0.47 cores. With only the recorder and its `status` and `savings`, they used 0.92 before the next release, and 1.5 after either release, which includes some renewing of packs. That is 0.4 to 0.9 s of the nodes' 2.4 s a start. Our "about half" had counted the idle nodes as the recorder's.
+
+### `savings`
+
+It gave no verdict on any of the four builds. The first release drew only 8 controls, all after 300 s, and two of them settled. For one build of the next release it had six controls at the end, and said that a start saves 34 CPU seconds (18 to 51), at a steady speed of 93% (78 to 111). The lab has 40 s and 98%, so the intervals hold its figures. The lab cuts an instance's load at 145 s, which leaves a control little time to settle.
+
+### What a fleet of 4,000 gains
+
+These are extrapolated, and count the nodes, the seeders and the controls.
+
+| Cores gained | First release | Next release |
+| --- | --- | --- |
+| By the starts, while 800 start in ten minutes | +40 | +45 |
+| By the steady speed, against the controls | -20 | -87 |
+| **In a rollout** | **+20** | **-42** |
+| **Without a rollout** | **-20** | **-87** |
+
+The controls give the steady speed to 1.3 points, or 50 cores. Against the twins it is worth -4 and +44 cores, and the next release's controls ran 3% faster than their twins. So the gain of the starts is sure, and these runs show neither a gain nor a loss in steady speed.

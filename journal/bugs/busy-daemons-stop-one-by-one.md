@@ -21,4 +21,8 @@ We did not see the first case fail here, so that it had this cause is inferred f
 
 **Test.** `faults/seeder/busy-daemons-stop-one-by-one`, which we saw fail without the fix. It counts turns on one core, and has no limit in time.
 
-That case once failed before its program had begun to exit: a daemon's line came before `done`. So it now counts only turns that end after the exit has begun. We did not find why over 30 daemons stood still that early. A lock, or a jump in one thread's CPU clock, would each explain it.
+That case once failed before its program had begun to exit: a daemon's line came before `done`. We did not find why over 30 daemons stood still that early. A lock, or a jump in one thread's CPU clock, would each explain it.
+
+Our first cure counted only turns that end after the exit has begun. A second model found that as strict for this bug, but said that it could still fail falsely: the flag was read at the end of a daemon's 50 ms, so an earlier stall still counted. Its unproven suspect for the stall was `Leftovers.giveBack`.
+
+So the daemon now asks the VM whether the others are suspended, and the flag is gone. A stall can no longer pass for a stop. The case fails on cd585b2e in three runs of three. It would miss an exit that stopped threads by other means than suspension.

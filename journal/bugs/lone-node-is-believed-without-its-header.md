@@ -10,4 +10,4 @@
 
 **Cost.** One more exchange for each connection to a node of an earlier release.
 
-**Test.** `faults/cluster/lone-node-is-believed-without-its-header`.
+**Test.** `faults/cluster/lone-node-is-believed-without-its-header`. Since 0.7 a client refuses an answer that does not say whose it is. With that refusal taken out of `Call`, the case failed: 10 of 30 fetches were called absent.

@@ -11,3 +11,5 @@
 **Cost.** [Its trace can lack the top frames](trace-lacks-frames-beside-a-removed-object.md), as in hot code under plain `java`.
 
 **Test.** `faults/claims/unreported-allocation-skips-the-exit`. It is the tester's. It seldom shows the bug, probably because the agent's own thread reports the full heap first. Five runs of two sharper forms passed without the fix too. `full-heap-skips-a-finally` guards the same line, and failed at its first try without it.
+
+At 0.7 the frame first tries to [restore its objects](full-heap-drops-a-frame-with-a-removed-object.md), and we broke that code in two ways. With every such frame deoptimized, as in the first bug, this case still passed and `full-heap-skips-a-finally` failed. With the allocation's second failure left unreported, this case failed at its third try. So it stays.

@@ -6,7 +6,7 @@ By a model that wrote none of these changes. It found no lost data and no wrong 
 
 | Change | What was looked for | How |
 | --- | --- | --- |
-| Many builds in one batch | That an earlier release gets a `Several`, which it cannot read. No release ever sent `Nothing` as a request, and a puller asks again in each run of its peer. | Read, and [run](../independent-check.md#earlier-releases) with 16 busy builds in a mixed cluster |
+| Many builds in one batch | That an earlier release gets a `Several`, which it cannot read. No release ever sent `Nothing` as a request, and a puller asks again in each run of its peer. | Read, and [run](record-of-0cb3b017.md#earlier-releases) with 16 busy builds in a mixed cluster |
 | Pullers skip what another is copying | That a cursor passes an entry that nobody copied. A skipped entry stays in its page until the store has it. | Read, and the record |
 | A wiped founder takes a shorter list | That it then counts with an empty disk. Only its list changes, and it must still be confirmed. | Read, and the record |
 | `Shelf.listed` | That it misses a note, or loops. Routines are stored with their length, so none is a prefix of another. | Read |

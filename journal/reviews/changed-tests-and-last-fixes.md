@@ -13,7 +13,7 @@ By a model that wrote none of them. It covers changes between f57a4e7b and bb0f1
 | `helm-chart-rolls-out`, 09cc708d | As strict. It no longer expects a refusal that the product has dropped, and tries the resize in its place. But it only counts the members, and grows with old processes that kept their disks and lists. No pod starts anew during a resize, and nothing is fetched after one. |
 | `carried-aot-cache-leaks-or-misfits`, c63bf7d2 | Stricter: two checks were added at its end. |
 | `chosen-seeder-makes-no-aot-cache`, 6a06e19b | New, and sound. It waits for states, and shows that the fetched cache was used. |
-| The record's `new_members`, 0218c348 | **Weaker,** and [restored](../independent-check.md#the-check-with-all-25-faults). |
+| The record's `new_members`, 0218c348 | **Weaker,** and [restored](record-of-0cb3b017.md#the-check-with-all-25-faults). |
 
 All but the first and the last were only read.
 

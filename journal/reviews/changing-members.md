@@ -10,4 +10,4 @@ On one core it ran `members add` beside a founder that had lost its disk and bee
 | `lab faults`, `TestInstance` | As strict: clients that were meant to know one node still do. `TestInstance` no longer has a client's default way, though. |
 | `MinorityCacheIT`, `PipelineTest` | The same assertions, for one node that is named three times. A single address is no mistake any more. |
 
-[The record of requests](../independent-check.md) now changes the members under load.
+[The record of requests](record-of-0cb3b017.md) now changes the members under load.

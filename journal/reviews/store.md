@@ -8,7 +8,7 @@ By a model that wrote none of the node's code. It read 1b745dc0, 0e9e31c3 and th
 | --- | --- |
 | One node under large publishes and retires. Several times a second, any file but a table or the commit mark is deleted, cut, rotated or replaced by a copy. Then a save, `kill -9` and a start. | Six rounds, 66 faults: every fourth entry and the last were fetched, and none was lost |
 | The same with the commit mark | [One bug](../bugs/cut-log-without-its-mark-passes.md), which ad5bf258 has too |
-| Such faults on all of 3 and 5 nodes under load, and then a power cut; tables deleted on a minority | Nothing lost; see [the independent check](../independent-check.md#the-check-with-services-keys) |
+| Such faults on all of 3 and 5 nodes under load, and then a power cut; tables deleted on a minority | Nothing lost; see [the independent check](record-of-0cb3b017.md#the-check-with-services-keys) |
 | Packs from minorities, from unconfirmed nodes and after retires, in the same runs | None was retired or stale without saying so |
 | 3,000 boots of 3,000 cohorts at once, on one node | It lived, at 467 MB. In 63 s, 113 connections were closed with no answer; the machine had a load of 130. |
 
