@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       Company.class,
       Relays.class,
       Release.class,
+      RemoteCommand.class,
       Crowd.class,
       Staff.class
     },
@@ -28,6 +29,6 @@ public final class HerdCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     throw new LabException(
-        "name a scenario: downloads, publishes, followers, company, relays or release");
+        "name a scenario: downloads, publishes, followers, company, relays, release or remote");
   }
 }
