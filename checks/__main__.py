@@ -19,6 +19,8 @@ def room() -> schedule.Room:
     ours = os.sched_getaffinity(0)
     if os.geteuid() != 0:  # Its jobs share the machine's ports.
         return schedule.Room(ours, float("inf"), 1, cores.Slack())
+    # JOBS=30 takes a fifth off a full run on 32 cores. It is off because it starves Maven's jobs, which then come
+    # near their limits. Set it for a few cases on a shared machine. See journal/faster-checks.md.
     if "JOBS" in os.environ:
         return schedule.Room(ours, float("inf"), int(os.environ["JOBS"]), cores.Slack())
     return schedule.Room(ours, BUSY_SHARE * len(ours), 2 * len(ours), cores.Slack())

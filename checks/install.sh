@@ -41,7 +41,7 @@ from_conda() {
 }
 
 # Further builds of JDK 25: earlier updates, from C++ compilers that have inlined other functions.
-if [ -z "${OTHER_JDKS=${OTHER_JDK-}}" ]; then
+if [ -z "${OTHER_JDKS=}" ]; then
   for build in 25.0.2=h1602c4f_26 25.0.2=ha668962_0 25.0.1=h5755bd7_0; do
     from_conda OTHER_JDKS "conda-jdk-${build%=*}-${build#*=}" lib/jvm/bin/java "openjdk=$build"
     OTHER_JDKS=${OTHER_JDKS:+$OTHER_JDKS:}$folder/lib/jvm

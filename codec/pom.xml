@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-codec</artifactId>
   <description>The byte encoding that claims, code and messages share.</description>

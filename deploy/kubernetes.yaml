@@ -71,7 +71,7 @@ spec:
                   app.kubernetes.io/name: fleetwarm
       containers:
         - name: node
-          image: fleetwarm:0.1.0
+          image: fleetwarm:0.7.0
           args:
             - node
             - --listen

@@ -28,7 +28,7 @@ spec:
             - {name: fleetwarm-key, mountPath: /etc/fleetwarm-agent, readOnly: true}
       initContainers:
         - name: fleetwarm
-          image: fleetwarm:0.1.0
+          image: fleetwarm:0.7.0
           command: [/bin/sh, /opt/fleetwarm/deploy/copy-agent.sh, /opt/fleetwarm-agent]
           volumeMounts:
             - {name: fleetwarm-agent, mountPath: /opt/fleetwarm-agent}

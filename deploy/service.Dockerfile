@@ -2,7 +2,7 @@
 # It needs the image of deploy/Dockerfile. Build it beside the service's jar:
 #   docker build -f service.Dockerfile --build-arg JAR=target/shop.jar -t shop:v42 .
 FROM eclipse-temurin:25-jre
-COPY --from=fleetwarm:0.1.0 /opt/fleetwarm /opt/fleetwarm
+COPY --from=fleetwarm:0.7.0 /opt/fleetwarm /opt/fleetwarm
 ARG JAR
 COPY ${JAR} /app/service.jar
 WORKDIR /app

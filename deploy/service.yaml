@@ -107,7 +107,7 @@ spec:
           type: RuntimeDefault
       containers:
         - name: await
-          image: fleetwarm:0.1.0
+          image: fleetwarm:0.7.0
           args: [await, --name, v42, --run, run-0, --timeout, 10m]
           envFrom:
             - configMapRef: {name: shop-fleetwarm}

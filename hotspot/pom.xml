@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-hotspot</artifactId>
   <description>Shared machine code on the stock JVM: claims, relocation and install, and a seeder that reads C2.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-lab</artifactId>
   <description>Sample services, rollouts, fault injection and benchmarks.</description>
@@ -96,6 +96,7 @@
           <systemPropertyVariables>
             <fleetwarm.launcher>${fleetwarm.home}/fleetwarm</fleetwarm.launcher>
             <fleetwarm.distribution>${fleetwarm.distribution}</fleetwarm.distribution>
+            <fleetwarm.release>${project.version}</fleetwarm.release>
             <fleetwarm.root>${fleetwarm.root}</fleetwarm.root>
             <!-- Classes run side by side, and so do tests that are marked CONCURRENT: one for every four cores. -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>

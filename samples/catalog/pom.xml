@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm-samples</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-sample-catalog</artifactId>
   <description>Prices carts over HTTP: Quarkus with Hibernate, in its usual folder of jars.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm-samples</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-sample-payments</artifactId>
   <description>Takes payments as lines of JSON. Its jar's manifest names its libraries.</description>

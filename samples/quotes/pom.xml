@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm-samples</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-sample-quotes</artifactId>
   <description>Quotes share prices over HTTP: Spring WebFlux on Netty, as a fat jar.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>fleetwarm</groupId>
     <artifactId>fleetwarm-samples</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>fleetwarm-sample-routes</artifactId>
   <description>Plans deliveries on a map: graphs, geometry, statistics and a binary format.</description>

@@ -1,7 +1,7 @@
 # docs/kubernetes.md says how to install this chart.
 
 # The image of deploy/Dockerfile.
-image: fleetwarm:0.1.0
+image: fleetwarm:0.7.0
 # Whether it was built for arm64 too. If not, a pod that opts in is kept to x86-64 hosts.
 imageHasArm: true
 

@@ -11,4 +11,5 @@ plain = statistics.median(each[0] for each in rounds)
 control, got = (max(each[kind] for each in rounds) - plain for kind in (0, 1))
 print(f"control: the slowest plain start takes {control:.0f} ms more than their median of {plain:.0f}")
 print(f"expected: the slowest with the cache takes at most 200 more\ngot:      {got:.0f}")
-sys.exit(1 if got > max(200, control) else 2 if control > 200 else 0)
+# Noise may make it wrong, which an open case survives. It never excuses a late start.
+sys.exit(int(got > 200))

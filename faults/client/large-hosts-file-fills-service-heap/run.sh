@@ -11,7 +11,7 @@ kill "$node"
 wait "$node" 2>/dev/null
 node=''
 FLEETWARM_CACHE=cache-0:$port,cache-1:$port,cache-2:$port
-service="-Xmx64m ${FLAGS--XX:+ExitOnOutOfMemoryError} -cp classes Service"
+service="-Xmx64m -XX:+ExitOnOutOfMemoryError -cp classes Service"
 
 plain $service
 instance - $service

@@ -2,12 +2,12 @@ import json
 import sys
 from pathlib import Path
 
-from boxes import Network, run
+from boxes import Network, installation, run
 from kubelet import eventually
 from kubernetes import ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 OPT_IN = {"fleetwarm/key-secret": "fleetwarm-shop"}
 
 

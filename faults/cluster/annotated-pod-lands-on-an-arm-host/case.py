@@ -2,18 +2,18 @@ import json
 import sys
 from pathlib import Path
 
-from boxes import Network, run
+from boxes import Network, image_name, installation, run
 from kubelet import eventually
 from kubernetes import ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 ARCH = "kubernetes.io/arch"
 WARM, PLAIN = "it has our image, and runs only on x86-64", "it is unchanged"
 
 
 def fate(spec):
-    if "fleetwarm:0.1.0" not in json.dumps(spec):
+    if image_name(home) not in json.dumps(spec):
         return PLAIN
     return WARM if spec.get("nodeSelector", {}).get(ARCH) == "amd64" else "it has our image, on any host"
 

@@ -7,11 +7,11 @@ import sys
 from pathlib import Path
 
 import yaml
-from boxes import PATH, SHOP, Image, Network, run
+from boxes import PATH, SHOP, Image, Network, image_name, installation, run
 from kubelet import Kubelet, eventually, get, passes_probes
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 deploy, jdk25 = home / "deploy", Path(os.environ["JAVA_HOME"])
 images = {}
 KEYS = {"fleetwarm-key": "fleet.key", "shop-seeder-key": "seeder.key", "shop-reader-key": "reader.key"}
@@ -56,7 +56,7 @@ def build(name, dockerfile, context, **arguments):
 def build_images():
     run("cp", "-a", home, work / "distribution")
     run("rm", "-rf", work / "distribution/class-data")
-    build("fleetwarm:0.1.0", deploy / "Dockerfile", work / "distribution")
+    build(image_name(home), deploy / "Dockerfile", work / "distribution")
     run(jdk25 / "bin/javac", "-d", work / "classes", SHOP)
     run(jdk25 / "bin/jar", "cfe", work / "shop.jar", "Shop", "-C", work / "classes", ".")
     build("shop:v42", deploy / "service.Dockerfile", work, JAR="shop.jar")

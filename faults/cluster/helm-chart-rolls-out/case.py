@@ -10,13 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import yaml
-from boxes import JDK, SHOP, Image, Network, run
+from boxes import JDK, SHOP, Image, Network, image_name, installation, run
 from kubelet import Kubelet, eventually, get, passes_probes
 from kubernetes import BIN, ControlPlane
 from saved import Saved
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 deploy, jdk = home / "deploy", Path(os.environ["JAVA_HOME"])
 chart = deploy / "helm/fleetwarm"
 SERVICES = '--set-json=keys.services=[{"name":"shop","namespace":"production"}]'
@@ -26,11 +26,11 @@ OPT_IN = {"fleetwarm/key-secret": "fleetwarm-shop"}
 
 def build_images():
     images = {
-        name: Image(work / name.replace(":", "-"), jdk, network) for name in ("fleetwarm:0.1.0", "kubectl", "shop")
+        name: Image(work / name.replace(":", "-"), jdk, network) for name in (image_name(home), "kubectl", "shop")
     }
     run("cp", "-a", home, work / "distribution")
     run("rm", "-rf", work / "distribution/class-data")
-    images["fleetwarm:0.1.0"].build(deploy / "Dockerfile", work / "distribution", {}, images)
+    images[image_name(home)].build(deploy / "Dockerfile", work / "distribution", {}, images)
     run("cp", BIN / "kubectl", images["kubectl"].path("kubectl"))
     images["kubectl"].entry = ["/kubectl"]
     run(jdk / "bin/javac", "-d", work / "classes", SHOP)
@@ -303,7 +303,7 @@ kubelet = Kubelet(api, network, build_images(), work, limits_memory=False)
 try:
     check_templates()
     install()
-    saved = Saved(kubelet.images["fleetwarm:0.1.0"], home, work)
+    saved = Saved(kubelet.images[image_name(home)], home, work)
     for step in check_opting_in, check_what_a_pod_gets, roll_out, expire, resize:
         step()
         saved.check(step.__name__)

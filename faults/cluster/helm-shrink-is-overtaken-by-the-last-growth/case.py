@@ -3,12 +3,12 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from boxes import Image, Network, run
+from boxes import Image, Network, image_name, installation, run
 from kubelet import Kubelet, eventually, get
 from kubernetes import ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 chart = home / "deploy/helm/fleetwarm"
 UPGRADE = "helm upgrade fleetwarm -n fleetwarm --reuse-values --set=nodes.count="
 DONE = '{"status": {"phase": "Succeeded"}}'
@@ -53,13 +53,13 @@ network.add("builder")
 for i in range(7):
     network.add(f"fleetwarm-{i}", f"fleetwarm-{i}.fleetwarm", f"fleetwarm-{i}.fleetwarm.fleetwarm.svc")
 api = ControlPlane(work)
-images = {"fleetwarm:0.1.0": Image(work / "image", Path(os.environ["JAVA_HOME"]), network)}
+images = {image_name(home): Image(work / "image", Path(os.environ["JAVA_HOME"]), network)}
 kubelet = Kubelet(api, network, images, work, limits_memory=False)
 try:
     run("cp", "-a", home, work / "distribution")
     run("rm", "-rf", work / "distribution/class-data")
     (work / "Dockerfile").write_text((home / "deploy/Dockerfile").read_text().replace("RUN ", "# "))  # Only saves time.
-    images["fleetwarm:0.1.0"].build(work / "Dockerfile", work / "distribution", {}, images)
+    images[image_name(home)].build(work / "Dockerfile", work / "distribution", {}, images)
     api.must("kubectl create namespace fleetwarm")
     run(home / "fleetwarm", "keygen", work / "fleet.key")
     api.must(f"kubectl create secret generic fleetwarm-key -n fleetwarm --from-file={work}/fleet.key")

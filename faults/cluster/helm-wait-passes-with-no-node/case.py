@@ -2,12 +2,12 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from boxes import Network, run
+from boxes import Network, image_name, installation, run
 from kubelet import eventually
 from kubernetes import ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 chart = home / "deploy/helm/fleetwarm"
 
 
@@ -65,7 +65,7 @@ try:
         or passes("chart", chart)  # As a pipeline tries again.
         or not ends_once_ready()
         or not only_a_deleted_pod_changes("ready", upgrade + "ready", "fleetwarm:next")
-        or not only_a_deleted_pod_changes("ready", "helm rollback fleetwarm 1 -n ready", "fleetwarm:0.1.0")
+        or not only_a_deleted_pod_changes("ready", "helm rollback fleetwarm 1 -n ready", image_name(home))
         or not only_a_deleted_pod_changes("chart", upgrade + "chart", "fleetwarm:next")
     )
 except Exception as failure:

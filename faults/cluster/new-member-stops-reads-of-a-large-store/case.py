@@ -5,7 +5,7 @@ import time
 
 from rig import Rig, broken, until
 
-BUILDS = int(os.environ.get("BUILDS", 200))
+BUILDS = 200
 r = Rig(sys.argv[1])
 home = os.path.dirname(r.launcher)
 home += "/target/fleetwarm" if os.path.exists(home + "/pom.xml") else ""

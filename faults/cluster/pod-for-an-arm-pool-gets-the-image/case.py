@@ -3,12 +3,12 @@ import subprocess
 import sys
 from pathlib import Path
 
-from boxes import Network, run
+from boxes import Network, image_name, installation, run
 from kubelet import eventually
 from kubernetes import ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 HOSTS = [{"pool": "web", "kubernetes.io/arch": "amd64"}, {"pool": "thrifty", "kubernetes.io/arch": "arm64"}]
 
 
@@ -40,7 +40,7 @@ try:
     Network()
     api = ControlPlane(work)
     api.must("helm install fleetwarm -n fleetwarm --create-namespace", home / "deploy/helm/fleetwarm")
-    eventually("a pod opts in", lambda: "fleetwarm:0.1.0" in json.dumps(admitted("web")))
+    eventually("a pod opts in", lambda: image_name(home) in json.dumps(admitted("web")))
     assert has_a_host("web"), "the control, a pool of x86-64 hosts, failed"
     is_right = has_a_host("thrifty") and copies_nothing_elsewhere()
 except Exception as failure:

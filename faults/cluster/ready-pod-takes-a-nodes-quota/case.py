@@ -1,12 +1,12 @@
 import sys
 from pathlib import Path
 
-from boxes import Network, run
+from boxes import Network, installation, run
 from kubelet import eventually
 from kubernetes import ControlPlane
 
 launcher, work = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
-home = launcher.parent / "target/fleetwarm" if (launcher.parent / "pom.xml").exists() else launcher.parent
+home = installation(launcher)
 
 
 def admits_all_nodes(namespace, cores):

@@ -44,14 +44,11 @@ if code or supervise(16):
     broken("the control failed: " + said)
 print("== control, 300 MiB free: retire gave 0, and no node exited")
 
-free = int(os.environ.get("FREE", 16))
+free = 16
 leave_free(free)
 if supervise(12) or not r.ready(seconds=1):
     broken("the nodes failed without a retire")
-print(
-    "== control, %s MiB free and no retire: all stay ready\n%s"
-    % (os.environ.get("FREE", 16), r.log("node0").splitlines()[-1])
-)
+print("== control, %s MiB free and no retire: all stay ready\n%s" % (free, r.log("node0").splitlines()[-1]))
 print("== retire b:", *r.run("retire", "b"))
 first, later = supervise(12), supervise(12)
 print("expected: the nodes stay up, and the disks gain room")

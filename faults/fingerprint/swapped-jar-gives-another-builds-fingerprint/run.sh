@@ -2,21 +2,8 @@
 # An instance whose files are swapped while the cache is away takes the other build's fingerprint and code.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/launcher/builds.sh"
-cat >Main.java <<'END'
-public class Main {
-  static int mix(int x) { return (x * 31 + 7) ^ (x >>> 3); }
-
-  public static void main(String[] a) throws Exception {
-    System.out.println("fee " + Pricing.fee());
-    long sum = 0;
-    for (int i = 0; i < 30_000_000; i++) sum += mix(i) & 1;
-    System.in.read();
-  }
-}
-END
+. "$here/../../lib/launcher/swaps.sh"
 for v in 1 2; do
-  echo "public class Pricing { public static int fee() { return $v; } }" >Pricing.java
-  compile classes$v Main.java Pricing.java
   mkdir v$v && "$bin/jar" cfe v$v/app.jar Main -C classes$v .
 done
 seed -jar v1/app.jar

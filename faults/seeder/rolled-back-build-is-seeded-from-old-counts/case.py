@@ -5,7 +5,7 @@ from depot import Depot
 from rig import Rig, broken
 
 rig = Rig(sys.argv[1], nodes=1)
-depot = Depot(rig)
+depot = Depot(rig, after_boot="Thread.sleep(4000);")
 rig.up()
 with open(rig.work + "/traffic", "w") as file:
     file.write("end")  # Each run ends by itself after its boot.

@@ -14,8 +14,8 @@ stop() {
   sleep 1
   kill $pid 2>/dev/null
   waited=0
-  while ps -o stat= -p $pid | grep -qv Z && [ $((waited += 1)) -le "${PATIENCE:-200}" ]; do sleep 0.1; done
-  if [ $waited -gt "${PATIENCE:-200}" ]; then
+  while ps -o stat= -p $pid | grep -qv Z && [ $((waited += 1)) -le 200 ]; do sleep 0.1; done
+  if [ $waited -gt 200 ]; then
     echo "$mode: still runs $((waited / 10)) s after SIGTERM"
     kill -9 $pid
   else

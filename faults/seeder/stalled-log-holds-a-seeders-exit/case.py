@@ -53,7 +53,7 @@ def exit_after_sigterm(title, java, awaited, stalls_s):
     time.sleep(stalls_s)
     child.send_signal(signal.SIGTERM)
     start = time.time()
-    until(lambda: child.poll() is not None, int(os.environ.get("PATIENCE", 30)))
+    until(lambda: child.poll() is not None, 30)
     ended = child.poll() is not None
     print("==", title)
     print("expected: exit 143 within about 6 s of SIGTERM")

@@ -13,7 +13,7 @@ import fleetwarm.sharing.Observer;
 import fleetwarm.sharing.Sharing;
 import java.util.concurrent.Semaphore;
 
-/** A seeder as the table in docs/embedding.md describes it. It runs until it is killed. */
+/** A seeder as the table in sharing/README.md describes it. It runs until it is killed. */
 public class Seeder {
   record Code(byte[] encode) implements Compiled<Object> {
     @Override

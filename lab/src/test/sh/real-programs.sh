@@ -7,7 +7,7 @@
 # shellcheck disable=SC2317 # The programs are called by name.
 set -eu
 
-fleetwarm=${FLEETWARM:-$(cd "$(dirname "$0")/../../../.." && pwd)/fleetwarm}
+fleetwarm=$(cd "$(dirname "$0")/../../../.." && pwd)/fleetwarm
 mkdir -p "$1"
 cd "$1"
 cache=127.0.0.1:$2

@@ -13,7 +13,7 @@
 #include "processes.h"
 #include "words.h"
 
-enum { WAIT_FOR_A_NODE_S = 2, LONGEST_LIFE_S = 30, LONGEST_DELAY_MS = 50 };
+enum { LONGEST_LIFE_S = 30, LONGEST_DELAY_MS = 50 };
 
 // The option's last value, or the default.
 static const char *value_of(const char *option, const char *words, const char *value) {

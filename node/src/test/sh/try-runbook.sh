@@ -3,7 +3,7 @@
 # Usage: try-runbook.sh [FIRST_PORT]    It needs curl and python3, and takes about two minutes.
 set -euo pipefail
 
-fleetwarm=${FLEETWARM:-$(cd "$(dirname "$0")/../../../.." && pwd)/fleetwarm}
+fleetwarm=$(cd "$(dirname "$0")/../../../.." && pwd)/fleetwarm
 port=${1:-17400}
 work=$(mktemp -d)
 cd "$work"

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 old=$(readlink -f "$1")
-new=${FLEETWARM:-$(cd "$(dirname "$0")/../../../.." && pwd)/fleetwarm}
+new=$(cd "$(dirname "$0")/../../../.." && pwd)/fleetwarm
 port=${2:-17400}
 work=$(mktemp -d)
 cd "$work"

@@ -52,8 +52,9 @@ public final class Comparison implements Runnable {
   private void tell(Answer.Nearest nearest) {
     List<String> differing = config.traits().differences(nearest.traits());
     if (!nearest.traits().isEmpty() && !differing.isEmpty()) {
+      // The name comes last, as a long state loses its end.
       shared.warmth.explainUnseeded(
-          "no entries; differs from " + nameOf(nearest) + " in " + String.join(", ", differing));
+          "differs in " + String.join(", ", differing) + " from " + nameOf(nearest));
     }
     shared.inbox.unseeded(inWords(config.traits(), nearest));
   }

@@ -15,6 +15,7 @@ final class Session {
     publisher = new Publisher(config, network, shared);
     variants = new VariantFetcher(config, network, shared);
     follower = new Follower(config, network, shared);
+    shared.warmth.name(config.name());
     if (config.key().mayPublish()) {
       shared.announcer.start(config);
     } else {

@@ -11,7 +11,8 @@ final class Warmth {
   private volatile boolean revoked;
   private volatile String told = "";
   private volatile String byShare = "";
-  private volatile String whileUnseeded = "the build has no entries";
+  private volatile String name = "";
+  private volatile String difference = "";
 
   Warmth(Meters meters) {
     this.meters = meters;
@@ -27,9 +28,13 @@ final class Warmth {
     byShare = isEnough ? Census.WARM : "some work runs outside saved code";
   }
 
-  /** Takes a better reason than that the build has no entries. */
-  void explainUnseeded(String reason) {
-    whileUnseeded = reason;
+  void name(String ofBuild) {
+    name = ofBuild;
+  }
+
+  /** Takes how the build differs from one that has entries. */
+  void explainUnseeded(String words) {
+    difference = words;
   }
 
   /** Whether the pack is here, and neither the cache nor this instance has had any code. */
@@ -61,6 +66,12 @@ final class Warmth {
     } else if (told.equals(Census.NO_ROOM_TO_SEED) || told.startsWith(Census.CANNOT_SEED)) {
       return Phrase.of(told); // That is why the build has no entries.
     }
-    return Phrase.of(isUnseeded() ? whileUnseeded : told.isEmpty() ? byShare : told);
+    return Phrase.of(isUnseeded() ? whileUnseeded() : told.isEmpty() ? byShare : told);
+  }
+
+  private String whileUnseeded() {
+    return difference.isEmpty()
+        ? "the build has no entries" + Census.naming(name)
+        : "no entries" + Census.naming(name) + "; " + difference;
   }
 }

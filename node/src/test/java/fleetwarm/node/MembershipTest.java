@@ -10,6 +10,7 @@ import fleetwarm.client.Publication;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.disk.Batch;
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Standing;
 import fleetwarm.protocol.FleetKey;
@@ -68,7 +69,7 @@ class MembershipTest {
 
   @Test
   void diskOfAnotherFormat_atStart_isRefusedAndLeftAlone() throws Exception {
-    try (RocksDisk disk = new RocksDisk(cluster.data(0), Runnable::run, line -> {})) {
+    try (RocksDisk disk = new RocksDisk(cluster.data(0), Runnable::run, line -> {}, new Waits())) {
       Batch batch = new Batch();
       batch.put(new byte[] {'V'}, new byte[] {2});
       disk.commit(batch, () -> {});

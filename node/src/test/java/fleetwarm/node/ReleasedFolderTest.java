@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Host;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Network;
@@ -89,7 +90,7 @@ class ReleasedFolderTest {
 
   private RocksDisk open(String release, String port) throws IOException {
     unpack(release, "three/" + port, folder.resolve(port));
-    return new RocksDisk(folder.resolve(port), replicaThread::add, log::add);
+    return new RocksDisk(folder.resolve(port), replicaThread::add, log::add, new Waits());
   }
 
   private Runnable send(Seat member, PeerMessage request, Network.Listener listener) {

@@ -9,11 +9,4 @@ package fleetwarm.optimizer;
  * @param onFewRuns whether a way that a few runs never took counts as rare. It is still compiled,
  *     but with calls and barriers, so that the usual way gets the inlining.
  */
-public record Bets(boolean onProfile, boolean onStability, boolean onFewRuns) {
-  public static final Bets ALL = new Bets(true, true);
-
-  /** For a full profile. */
-  public Bets(boolean onProfile, boolean onStability) {
-    this(onProfile, onStability, false);
-  }
-}
+public record Bets(boolean onProfile, boolean onStability, boolean onFewRuns) {}

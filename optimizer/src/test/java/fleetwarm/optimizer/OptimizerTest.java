@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OptimizerTest {
+  private static final Bets FULL_PROFILE = new Bets(true, true, false);
   private static final String TARIFF = "fleetwarm/optimizer/Tariff";
 
   @ParameterizedTest
@@ -85,7 +86,8 @@ class OptimizerTest {
   void compile_withoutBetsOnStability_claimsOnlyWhatCannotChange() {
     Modules modules = profiledProcess();
     Routine fee = modules.require(TARIFF).declaredRoutine("fee", "(J)J");
-    String text = text(new Optimizer(modules).compile(fee, Code.CALL_ENTRY, new Bets(true, false)));
+    String text =
+        text(new Optimizer(modules).compile(fee, Code.CALL_ENTRY, new Bets(true, false, false)));
     assertThat(text).contains("RATE is 3").doesNotContain("has not been written", "exit");
   }
 
@@ -101,7 +103,7 @@ class OptimizerTest {
     }
     Optimizer optimizer = new Optimizer(modules);
 
-    assertThat(text(optimizer.compile(audited, Code.CALL_ENTRY, Bets.ALL)))
+    assertThat(text(optimizer.compile(audited, Code.CALL_ENTRY, FULL_PROFILE)))
         .contains("Audit is initialized");
     assertThat(text(optimizer.compile(audited, Code.CALL_ENTRY, new Bets(true, true, true))))
         .contains("Audit.count")
@@ -111,7 +113,7 @@ class OptimizerTest {
   private static Optimizer.Result compile(
       Optimizer optimizer, Modules modules, String name, String descriptor) {
     return optimizer.compile(
-        modules.require(TARIFF).declaredRoutine(name, descriptor), Code.CALL_ENTRY, Bets.ALL);
+        modules.require(TARIFF).declaredRoutine(name, descriptor), Code.CALL_ENTRY, FULL_PROFILE);
   }
 
   /** Prints the code as a receiver would decode it, and then its claims. */

@@ -7,8 +7,14 @@ import java.util.regex.Pattern;
 public final class BuildName {
   private static final String VERSION =
       "(?:v?\\d+(?:\\.\\d+)*|\\p{XDigit}{7,})(?:[-.](?:rc\\d*|snapshot))?";
+
+  /** With fewer than three numbers, {@code api-2.0-7} may be a release of {@code api-2.0}. */
+  private static final String VERSION_AND_BUILD = "v?\\d+(?:\\.\\d+){2,}-(?:\\d+|\\p{XDigit}{7,})";
+
   private static final Pattern STEM_AND_VERSION =
-      Pattern.compile("(?:(.*)[-_:@/ ])?" + VERSION, Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(?:(.*?)[-_:@/ ])??(?:" + VERSION_AND_BUILD + "|" + VERSION + ")",
+          Pattern.CASE_INSENSITIVE);
 
   private static final Pattern DIGEST = Pattern.compile("@sha\\d+:\\p{XDigit}+$");
   private static final Pattern TAG = Pattern.compile(":[\\w.-]+$");

@@ -93,7 +93,7 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR -> 1;
+      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR, FORMER_CODE -> 1;
       case PROGRAM, ROUND -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;

@@ -33,6 +33,13 @@ public record Census(Member member, List<Group> groups) implements Answer {
 
   static final int KIND = 9;
 
+  private static final int NAME_CHARS = 48;
+
+  /** In the state of an instance whose build has no entries, and so has yet to get its name. */
+  public static String naming(String name) {
+    return name.isEmpty() ? "" : "; named '" + Phrase.of(name, NAME_CHARS) + "'";
+  }
+
   /** The state is empty for instances that name none. */
   public record Group(Hash fingerprint, String state, int instances) {}
 

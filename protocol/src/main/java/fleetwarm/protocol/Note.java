@@ -65,7 +65,9 @@ public record Note(Kind kind, String text, long number) {
      * The text stands for a cohort, and the number for how far its automatic seeding is. Only a
      * status has it.
      */
-    ROUND;
+    ROUND,
+    /** The {@link #CODE} that a build had before its retire. Only a status has it. */
+    FORMER_CODE;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {
@@ -92,7 +94,10 @@ public record Note(Kind kind, String text, long number) {
 
     /** Whether a node derives it for its status, so that it is never stored. */
     public boolean isDerived() {
-      return this == PROGRAM || this == CODE || this == ORDER || this == PROCESSOR || this == ROUND;
+      return switch (this) {
+        case PROGRAM, CODE, ORDER, PROCESSOR, ROUND, FORMER_CODE -> true;
+        default -> false;
+      };
     }
 
     /** Whether an odd number sets it, and a higher even one clears it. */

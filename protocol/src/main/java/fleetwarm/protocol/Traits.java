@@ -88,12 +88,8 @@ public final class Traits {
 
   /** What is the same for the builds of one release, whatever their JVMs. It may be empty. */
   public String release() {
-    return values.getOrDefault(CODE, "") + (values.containsKey(NAME) ? anyRelease() : "");
-  }
-
-  /** The {@link #releaseNamed} of its name. */
-  public String anyRelease() {
-    return releaseNamed(values.getOrDefault(NAME, ""));
+    String name = values.get(NAME);
+    return values.getOrDefault(CODE, "") + (name == null ? "" : releaseNamed(name));
   }
 
   /** Stands for a release of this name whose code is not known. A trait has it as a phrase. */

@@ -11,9 +11,8 @@ import java.util.Objects;
 /** A copy of a compiled method's header, constants and x86 code, to be read and changed. */
 final class Blob {
   /** Which operand to look for, as HotSpot's relocations number them. */
-  static final int IMMEDIATE = 0;
-
   static final int DISPLACEMENT = 1;
+
   static final int CALL_DISTANCE = 2;
   static final int NARROW = 3;
 

@@ -44,7 +44,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   private long dueNs = startNs + FIRST_LOOK_NS;
   private @Nullable Progress progress;
   private @Nullable Lack lack;
-  private volatile boolean lacksRoom;
+  private volatile Fitness fitness = Fitness.FIT;
   private boolean hasToldOfRoom;
 
   /** Starts to ask, on another thread. That calls {@code wake} once this instance is chosen. */
@@ -57,14 +57,13 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   @Override
   public Fitness fitness() {
-    Fitness fitness = room.judge(new MemoryLimit().room(), System.nanoTime());
-    lacksRoom = fitness == Fitness.UNFIT;
+    fitness = room.judge(new MemoryLimit().room(), System.nanoTime());
     return fitness;
   }
 
   /** Whether it has stopped bidding, as its container has too little memory left. */
   public boolean lacksRoom() {
-    return lacksRoom;
+    return fitness == Fitness.UNFIT;
   }
 
   @Override
@@ -89,8 +88,8 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   public void watch(Sharing<?> sharing, long nowNs) {
     candidacy.seeCrowd(sharing.crowd());
     int bar = candidacy.bar();
-    boolean knowsTheCache = !sharing.awaitsPack() && !sharing.hasWork() && sharing.crowd() > 0;
-    if (lacksRoom && !hasToldOfRoom && knowsTheCache && sharing.routineCount() == 0) {
+    boolean knowsTheCache = knowsTheCache(sharing);
+    if (lacksRoom() && !hasToldOfRoom && knowsTheCache && sharing.routineCount() == 0) {
       hasToldOfRoom = true;
       warn("not seeding: " + SeedingRoom.TOO_LITTLE);
     }
@@ -102,6 +101,17 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
         candidacy.reportLack(lacking);
       }
     }
+  }
+
+  /** For such an instance, at its exit. */
+  public void leave(Sharing<?> sharing) {
+    if (fitness == Fitness.NOT_KNOWN_YET && knowsTheCache(sharing) && sharing.routineCount() == 0) {
+      warn("not seeding: " + RoomToBid.TOO_SHORT);
+    }
+  }
+
+  private static boolean knowsTheCache(Sharing<?> sharing) {
+    return !sharing.awaitsPack() && !sharing.hasWork() && sharing.crowd() > 0;
   }
 
   /** For a seeder. */

@@ -44,10 +44,11 @@ final class MemoryGuard {
     if (left < SeedingRoom.RESERVE_BYTES && CompileSize.OF_C2.hasLongOne() && runsOut) {
       CompileSize.OF_C2.giveUp();
     }
-    if (runsOut
-        || leftovers.havePiledUp(nowNs)
-        || (left < SeedingRoom.RESERVE_BYTES && !hasStopped)) {
+    if (runsOut || (left < SeedingRoom.RESERVE_BYTES && !hasStopped)) {
       leftovers.giveBack();
+      left = limit.room();
+    } else if (leftovers.havePiledUp(nowNs)) {
+      leftovers.giveBackIfQuick();
       left = limit.room();
     }
     if (!hasStopped && (runsOut || room.isUsedUp(left, seeder.keepsC2Waiting(), nowNs))) {

@@ -106,6 +106,9 @@ final class Work implements Monitor.Source {
       if (!instance.exiting) {
         transport.hush();
       } else if (!hasSatOut) {
+        if (volunteer != null && !seeds && !isControl) {
+          volunteer.leave(role.sharing());
+        }
         role.finish(Objects.requireNonNullElse(instance.exit, Role.Exit.OTHER));
         if (volunteer != null && seeds) {
           volunteer.finish(role, standing);

@@ -9,7 +9,7 @@ public final class UnsupportedJvm extends RuntimeException {
   /** What to change, as a sentence without its full stop. */
   public final String remedy;
 
-  /** The cause under which the nodes count this start. docs/monitoring.md lists them. */
+  /** The cause under which the nodes count this start. docs/cold-starts.md lists them. */
   public final String kind;
 
   public UnsupportedJvm(String why) {

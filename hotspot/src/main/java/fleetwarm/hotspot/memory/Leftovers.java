@@ -4,6 +4,7 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmCompilers;
 
 /**
@@ -19,6 +20,19 @@ public final class Leftovers {
   /** It takes one part in so many of a core. Other calls of the C library may wait meanwhile. */
   private static final int SHARE = 100;
 
+  /**
+   * Each costs up to 5 µs, while the service's {@code malloc} waits. The seeder of a Spring Boot
+   * service has up to 2,000. See journal/bugs/trim-holds-up-a-service.md.
+   */
+  private static final int MOST_FREE_BLOCKS = 5_000;
+
+  /** Counting holds up {@code malloc} too, for up to 0.5 µs a block, however small that is. */
+  private static final int MOST_COUNTED_BLOCKS = 50_000;
+
+  private static final int MALLINFO_BYTES = 40;
+  private static final int MALLINFO_ORDBLKS = 4;
+
+  private int freeBlocks;
   private long compiledNs;
   private long dueNs = System.nanoTime();
 
@@ -27,12 +41,38 @@ public final class Leftovers {
     return nowNs - dueNs >= 0 && VmCompilers.timeNs() - compiledNs >= COMPILING_NS;
   }
 
-  /** Returns it to the system. */
+  /** Returns it to the system, however long that holds up the service. */
   public void giveBack() {
+    giveBack(/* isUrgent= */ true);
+  }
+
+  /** The same, unless the service's own native heap would make that take long. */
+  public void giveBackIfQuick() {
+    giveBack(/* isUrgent= */ false);
+  }
+
+  private void giveBack(boolean isUrgent) {
     long cpuNs = CpuTime.ofThreadNs(); // By the clock, a busy seeder would seldom get here.
     compiledNs = VmCompilers.timeNs();
     Native.call(Libjvm.symbol(Unexported.CHUNK_POOL_CLEANER_TASK), 0, 0, 0);
-    Native.call(Libjvm.symbol(Unexported.OS_TRIM_NATIVE_HEAP), 0, 0, 0);
+    if (isUrgent || hasFewFreeBlocks()) {
+      Native.call(Libjvm.symbol(Unexported.OS_TRIM_NATIVE_HEAP), 0, 0, 0);
+    }
     dueNs = System.nanoTime() + Math.max(LEAST_PAUSE_NS, SHARE * (CpuTime.ofThreadNs() - cpuNs));
+  }
+
+  private boolean hasFewFreeBlocks() {
+    if (freeBlocks <= MOST_COUNTED_BLOCKS) {
+      freeBlocks = countFreeBlocks();
+    }
+    return freeBlocks <= MOST_FREE_BLOCKS;
+  }
+
+  private static int countFreeBlocks() {
+    long counts = Raw.allocate(MALLINFO_BYTES);
+    Native.call(Native.function("mallinfo"), counts, 0, 0); // It returns a struct there.
+    int blocks = Raw.i4(counts + MALLINFO_ORDBLKS);
+    Raw.UNSAFE.freeMemory(counts);
+    return blocks;
   }
 }

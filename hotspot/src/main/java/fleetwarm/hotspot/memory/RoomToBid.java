@@ -19,6 +19,9 @@ public final class RoomToBid {
 
   private static final long QUIET_NS = 10_000_000_000L;
 
+  public static final String TOO_SHORT =
+      "it ended before its memory had stopped growing for 10 s. Give it 384 MiB of room under its limit, or --seed";
+
   private long roomAtGrowth = MemoryLimit.NONE;
   private long grewNs;
 

@@ -3,7 +3,6 @@ package fleetwarm.hotspot.secrets;
 import fleetwarm.hotspot.secrets.ParsedClass.Member;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import jdk.internal.loader.BuiltinClassLoader;
@@ -33,11 +32,6 @@ public final class Provenance {
   private final Map<Class<?>, Map<String, Boolean>> derivedMethods = new WeakHashMap<>();
   private @Nullable Advice advice;
   private @Nullable AdviceBodies adviceBodies;
-
-  /** Knows no patterns of the operator's. {@link Publicity#provenance} gives one that does. */
-  public Provenance(ClassFiles files) {
-    this(files, new Patterns(List.of()));
-  }
 
   Provenance(ClassFiles files, Patterns declaredPublic) {
     this.files = files;

@@ -88,6 +88,7 @@ final class Probe {
     int expected = answers();
     VmMethod method = answerIn(session.vm.classOf(Subject.class));
     Discards.discard(method, Integer.MAX_VALUE);
+    Steering.putFirst(method);
     Compilation compilation = compile(tap, method, session.vm, deadlineNs);
     if (compilation == null) {
       return;

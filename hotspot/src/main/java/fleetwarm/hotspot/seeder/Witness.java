@@ -2,7 +2,6 @@ package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.wire.Child;
-import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.CannotSeed;
@@ -31,7 +30,7 @@ final class Witness {
     List<String> command = new ArrayList<>();
     if (evidence.requests() > 0) {
       command.addAll(evidence.counterCommand(java));
-      command.addAll(List.of("" + evidence.requests(), "" + Linux.pid()));
+      command.add("" + evidence.requests());
     } else if (!evidence.command().isEmpty()) {
       command.addAll(evidence.shell());
     }

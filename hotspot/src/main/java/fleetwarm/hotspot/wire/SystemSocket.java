@@ -17,7 +17,6 @@ final class SystemSocket implements Socket {
   private static final int SO_LINGER = 13;
   private static final int SOL_TCP = 6;
   private static final int TCP_NODELAY = 1;
-  private static final int ADDRESS_BYTES = 28;
   private static final int MSG_PEEK = 2;
   private static final int MSG_NOSIGNAL = 0x4000;
 

@@ -163,6 +163,7 @@ public final class Description {
 
     public static final int QUEUE_FIRST = 8;
     public static final int QUEUE_SIZE = 0x20;
+    public static final int COUNTERS_HIGHEST_LEVEL = 0x3C;
     public static final int COMPILER_THREAD_ENV = 0x8B0;
     public static final int COMPILER_THREAD_QUEUE = 0x8C8;
     public static final int TASK_IS_AWAITED = 0x1E;

@@ -49,6 +49,9 @@ class InstallRacesTest {
             "-XX:+VerifyBeforeGC",
             "-XX:+VerifyAfterGC",
             "-XX:-CreateCoredumpOnCrash",
+            // If C2 inlined it first, it would get no code of its own until the seeder's sweep.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=dontinline," + Copy.TILL + "::applyAsInt",
             "-XX:ErrorFile=" + folder.resolve("crash.log"),
             "--add-exports=java.base/jdk.internal.loader=ALL-UNNAMED",
             "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",

@@ -339,7 +339,7 @@ class ProvenanceTest {
 
     files.agents.add(Files.write(folder.resolve("agent.jar"), zip(agent)).toFile());
     files.cover(folder.resolve("agent.jar"));
-    Provenance told = new Provenance(files);
+    Provenance told = new Provenance(files, new Patterns(List.of()));
     assertThat(types).map(type -> told.mayTravel(type, "run", "()V")).containsExactly(true, false);
   }
 

@@ -168,7 +168,8 @@ class WovenMethodTest {
   }
 
   private boolean travels(byte[] file, String method, String descriptor) {
-    return new Provenance(files).mayTravel(files.define(file, null), method, descriptor);
+    return new Provenance(files, new Patterns(List.of()))
+        .mayTravel(files.define(file, null), method, descriptor);
   }
 
   private boolean priceTravels(byte[] file) {

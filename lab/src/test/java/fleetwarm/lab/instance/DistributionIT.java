@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -73,6 +74,22 @@ class DistributionIT {
         .isEqualTo(new Result(0, Sandbox.prices(3), ""));
     assertThat(box.stat("user/stats", "published_saved")).isPositive();
     assertThat(cluster.terminate().err()).doesNotContain("WARNING");
+  }
+
+  @Test
+  void distribution_versionAndDeploymentFiles_nameOneRelease() throws Exception {
+    String release = System.getProperty("fleetwarm.release");
+    assertThat(start(Path.of(System.getProperty("java.home")), "", "--version").endInput())
+        .isEqualTo(new Result(0, "fleetwarm " + release + "\n", ""));
+
+    var named = Pattern.compile("(?m)(?:fleetwarm:|^version: |^appVersion: )(\\d+\\.[\\w.-]+)");
+    List<String> releases = new ArrayList<>();
+    try (var files = Files.walk(box.path(HOME).resolve("deploy"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        named.matcher(Files.readString(file)).results().forEach(r -> releases.add(r.group(1)));
+      }
+    }
+    assertThat(releases).containsOnly(release);
   }
 
   private static long archives() {

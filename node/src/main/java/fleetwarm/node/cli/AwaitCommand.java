@@ -5,6 +5,7 @@ import fleetwarm.node.cli.Seeding.Outcome;
 import fleetwarm.node.cli.Seeding.Verdict;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,10 +62,7 @@ final class AwaitCommand extends CacheCommand {
       while (true) {
         boolean isLate = timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNs)) <= 0;
         Survey survey = new Survey(admin.status(run.name, /* hurries= */ false));
-        Verdict verdict =
-            isAutomatic
-                ? Progress.verdict(survey, Fleet.of(admin.census(survey.answering())), run.name)
-                : run.in(survey).verdict();
+        Verdict verdict = isAutomatic ? judgeAutomatic(admin, survey) : run.in(survey).verdict();
         if (survey.isServing() && verdict.outcome() == Outcome.SEEDED) {
           command.getOut().println(verdict.words());
           return 0;
@@ -74,6 +72,16 @@ final class AwaitCommand extends CacheCommand {
         Thread.sleep(POLL_MS);
       }
     }
+  }
+
+  /** A build may have got its first code since the survey, and would not be in it even then. */
+  private Verdict judgeAutomatic(CacheAdmin admin, Survey survey)
+      throws IOException, InterruptedException {
+    List<Fleet> fleets = Fleet.of(admin.census(survey.answering()));
+    Verdict verdict = Progress.verdict(survey, fleets, run.name);
+    return verdict.outcome() == Outcome.SEEDED
+        ? Progress.verdict(new Survey(admin.status()), fleets, run.name)
+        : verdict;
   }
 
   private static String reason(Survey survey, Verdict verdict) {

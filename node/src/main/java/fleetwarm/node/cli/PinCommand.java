@@ -47,7 +47,13 @@ abstract class PinCommand extends CacheCommand {
       Survey survey = Survey.ofMajority(admin, wanted);
       List<Build> builds = survey.findRelease(wanted);
       for (Build build : pinned ? builds : Releases.withPinnedTwins(builds, survey.builds())) {
-        change(build, survey, admin);
+        if (builds.contains(build) || !Releases.mayBeAnybodys(build)) {
+          change(build, survey, admin);
+        } else if (!Releases.hasOnlyAName(builds.get(0))) {
+          throw new IOException(
+              "the pin of %s still holds it; that build has no code yet and may be another service's, so unpin it by its fingerprint"
+                  .formatted(Survey.title(build)));
+        }
       }
     }
     return 0;

@@ -88,7 +88,7 @@ record Policy(Map<String, Rule> rules) {
         .orElse(Rule.NEVER);
   }
 
-  /** Only a key is certain. By its name, {@code ledger-1.4.0-2} may well be a build of ledger. */
+  /** Only a key is certain. By its name, {@code ledger-api-7} may well be a build of ledger. */
   private Rule ruleFor(String service, boolean isCertain) {
     Rule own = rules.get(service);
     return own != null

@@ -7,6 +7,8 @@ import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Scope;
+import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -17,9 +19,18 @@ import java.util.stream.Collectors;
 final class Progress {
   private Progress() {}
 
-  /** Judges the builds of that name that instances run, or all of them if none runs. */
+  /**
+   * Judges the builds of that name that instances run, or all of them if none runs. A build gets
+   * its name a moment after its first code, and before that code only its instances tell it.
+   */
   static Verdict verdict(Survey survey, List<Fleet> fleets, String name) throws IOException {
-    List<Build> named = survey.named(name);
+    String release = Traits.releaseNamed(name);
+    List<Build> named =
+        survey.builds().stream()
+            .filter(
+                each ->
+                    each.notes().names().contains(name) || each.notes().code().endsWith(release))
+            .toList();
     NodeStatus.checkOneService(named, name);
     Map<Hash, Long> seeders = seedersOf(fleets);
     List<Build> running =
@@ -32,9 +43,25 @@ final class Progress {
               + name
               + "' has code; start instances with --auto-seed and that --name");
     }
+    Outcome outcome =
+        judged.stream().map(Progress::outcomeOf).min(Comparator.naturalOrder()).orElseThrow();
+    for (Fleet fleet : fleets) {
+      if (outcome == Outcome.SEEDED && awaitsCode(fleet, name, judged)) {
+        return new Verdict(
+            Outcome.OPEN,
+            "instances named '%s' run the build %s, which has no code yet"
+                .formatted(name, fleet.fingerprint()));
+      }
+    }
     return new Verdict(
-        judged.stream().map(Progress::outcomeOf).min(Comparator.naturalOrder()).orElseThrow(),
+        outcome,
         judged.stream().map(build -> describe(build, seeders)).collect(Collectors.joining("; ")));
+  }
+
+  private static boolean awaitsCode(Fleet fleet, String name, List<Build> seeded) {
+    return Scope.ownerOf(fleet.fingerprint()).equals(Scope.ownerOf(seeded.get(0).fingerprint()))
+        && seeded.stream().noneMatch(build -> build.fingerprint().equals(fleet.fingerprint()))
+        && fleet.byState().keySet().stream().anyMatch(state -> state.contains(Census.naming(name)));
   }
 
   /** How many seeders each running build has. */

@@ -1,5 +1,6 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;
@@ -34,6 +35,15 @@ final class Releases {
     return build.entries() == 0
         && build.notes().code().isEmpty()
         && !build.notes().name().isEmpty();
+  }
+
+  /** Whether it has no code yet, and neither its key nor its name tells its service. */
+  static boolean mayBeAnybodys(Build build) {
+    String name = build.notes().name();
+    String stem = BuildName.stemOf(name);
+    return hasOnlyAName(build)
+        && Scope.ownerOf(build.fingerprint()).isEmpty()
+        && (stem.isEmpty() || stem.equals(name));
   }
 
   /** Whether it is, or may be, of one of the releases with these ids. */

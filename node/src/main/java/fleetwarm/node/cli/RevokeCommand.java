@@ -3,6 +3,7 @@ package fleetwarm.node.cli;
 import fleetwarm.client.Address;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.store.RevokedReleases;
+import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
@@ -98,13 +99,11 @@ final class RevokeCommand extends CacheCommand {
       checkOldLifts(builds);
       Set<Hash> standIns = standInsFor(builds);
       Survey all = revokeReleases(admin, standIns, survey);
-      List<Build> latecomers =
-          all.builds().stream().filter(build -> isLatecomer(build, builds, standIns)).toList();
-      revoke(admin, latecomers, out);
-      if (builds.stream().anyMatch(this::hasOnlyTheName)) {
-        out.println("revoked every later build named '" + wanted + "', as one has no code yet");
-      }
-      builds.addAll(latecomers);
+      List<Build> missed =
+          all.builds().stream().filter(build -> isMissed(build, builds, standIns)).toList();
+      revoke(admin, missed, out);
+      builds.addAll(missed);
+      tellOfUnknownCode(survey, builds, out);
       Count count = awaitCount(admin, survey, builds);
       out.printf(
           "instances that have confirmed: %d; any that is frozen or cut off drops the code when it is back%n",
@@ -112,7 +111,7 @@ final class RevokeCommand extends CacheCommand {
       count.problems().forEach(problem -> out.println("not counted at " + problem));
       out.flush();
       check(count);
-      checkRetiredTwins(admin, all, builds.get(0));
+      checkRetiredTwins(admin, all, builds);
       checkTwinsWithManyNames(all, builds);
     }
     return 0;
@@ -134,16 +133,26 @@ final class RevokeCommand extends CacheCommand {
     }
   }
 
+  /** The same main class makes builds one program's, unless their name is only a version. */
   private List<Build> buildsIn(Survey survey) throws IOException {
-    List<Build> named = survey.named(wanted);
-    NodeStatus.checkOneService(named, wanted);
+    NodeStatus.checkOneService(survey.named(wanted), wanted);
+    List<Build> builds = survey.meant(wanted);
     long programs =
-        named.stream()
+        builds.stream()
             .map(build -> build.notes().textOf(Note.Kind.PROGRAM))
             .filter(main -> !main.isEmpty())
             .distinct()
             .count();
-    return named.size() > 1 && programs <= 1 ? named : survey.find(wanted);
+    if (programs > 1 || !builds.stream().allMatch(this::isOfTheNamedService)) {
+      Survey.checkOneRelease(builds, wanted);
+    }
+    return builds;
+  }
+
+  private boolean isOfTheNamedService(Build build) {
+    return build.notes().names().contains(wanted)
+        && !Releases.mayBeAnybodys(build)
+        && !(Scope.ownerOf(build.fingerprint()).isEmpty() && BuildName.stemOf(wanted).isEmpty());
   }
 
   private static void revoke(CacheAdmin admin, List<Build> builds, PrintWriter out)
@@ -160,20 +169,24 @@ final class RevokeCommand extends CacheCommand {
     return Survey.ofMajority(Survey.ask(admin, wanted, /* hurries= */ true)).byMajority();
   }
 
-  private boolean hasOnlyTheName(Build build) {
-    return Releases.hasOnlyAName(build) && build.notes().name().equals(wanted);
+  private void tellOfUnknownCode(Survey survey, List<Build> revoked, PrintWriter out) {
+    for (Build build : survey.named(wanted)) {
+      if (!isAmong(revoked, build)) {
+        out.printf(
+            "kept %s, which has no code yet and may be another service's%n", Survey.title(build));
+      } else if (Releases.hasOnlyAName(build)) {
+        out.printf(
+            "%s has no code yet, so the nodes cannot tell its later builds%n", Survey.title(build));
+      }
+    }
   }
 
   /** Given a name, they stand for the later builds of the same code and name. */
   private Set<Hash> standInsFor(List<Build> revoked) {
     return revoked.stream()
         .filter(build -> build.notes().names().contains(wanted))
-        .filter(build -> Traits.isNamed(build.notes().code()) || hasOnlyTheName(build))
-        .map(
-            build ->
-                standIn(
-                    build,
-                    hasOnlyTheName(build) ? Traits.releaseNamed(wanted) : build.notes().code()))
+        .filter(build -> Traits.isNamed(build.notes().code()))
+        .map(build -> standIn(build, build.notes().code()))
         .collect(Collectors.toSet());
   }
 
@@ -193,11 +206,19 @@ final class RevokeCommand extends CacheCommand {
     }
   }
 
-  /** Whether it has come since the first survey, so that the nodes may have let it pass. */
-  private static boolean isLatecomer(Build build, List<Build> known, Set<Hash> standIns) {
-    return known.stream().noneMatch(each -> each.fingerprint().equals(build.fingerprint()))
+  /** Whether the nodes may let it pass: it has come since the first survey, or is retired. */
+  private static boolean isMissed(Build build, List<Build> known, Set<Hash> standIns) {
+    return !isAmong(known, build)
         && (standIns.contains(standIn(build, build.notes().code()))
-            || standIns.contains(standIn(build, Traits.releaseNamed(build.notes().name()))));
+            || standIns.contains(standIn(build, formerCodeOf(build))));
+  }
+
+  private static boolean isAmong(List<Build> builds, Build build) {
+    return builds.stream().anyMatch(each -> each.fingerprint().equals(build.fingerprint()));
+  }
+
+  private static String formerCodeOf(Build build) {
+    return build.notes().textOf(Note.Kind.FORMER_CODE);
   }
 
   private static Hash standIn(Build build, String release) {
@@ -295,25 +316,35 @@ final class RevokeCommand extends CacheCommand {
     }
   }
 
+  /** A seeder may have given it the name again, and saved no code. */
+  private boolean mayHaveHadTheName(Build retired) {
+    List<String> names = retired.notes().names();
+    String code = formerCodeOf(retired);
+    return (names.isEmpty() || names.contains(wanted))
+        && (code.isEmpty() || code.endsWith(Traits.releaseNamed(wanted)));
+  }
+
   /** A retire drops a build's names, but takes no code out of its instances. */
-  private void checkRetiredTwins(CacheAdmin admin, Survey survey, Build named)
+  private void checkRetiredTwins(CacheAdmin admin, Survey survey, List<Build> revoked)
       throws IOException, InterruptedException {
+    Build named = revoked.get(0);
     String owner = Scope.ownerOf(named.fingerprint());
-    Set<Hash> nameless =
+    Set<Hash> doubtful =
         survey.builds().stream()
             .filter(build -> Epochs.followsARetire(build.epoch()))
-            .filter(build -> build.notes().names().isEmpty() && !build.notes().revoked())
+            .filter(build -> !build.notes().revoked())
+            .filter(build -> !isAmong(revoked, build) && mayHaveHadTheName(build))
             .map(Build::fingerprint)
             .filter(fingerprint -> Scope.ownerOf(fingerprint).equals(owner))
             .collect(Collectors.toSet());
-    if (nameless.isEmpty() || !named.notes().names().contains(wanted)) {
+    if (doubtful.isEmpty() || !named.notes().names().contains(wanted)) {
       return;
     }
     String running =
         admin.census(survey.answering()).stream()
             .flatMap(census -> census.groups().stream())
             .map(Census.Group::fingerprint)
-            .filter(nameless::contains)
+            .filter(doubtful::contains)
             .distinct()
             .map(Hash::toString)
             .collect(Collectors.joining(", "));

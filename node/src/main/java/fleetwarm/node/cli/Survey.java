@@ -238,19 +238,33 @@ final class Survey {
     return matches;
   }
 
-  /** The same, with the builds that have no code yet and so may be of that release. */
-  List<Build> findRelease(String wanted) throws IOException {
+  /** The {@link #matching} builds, but for those that may be anybody's, unless all may. */
+  List<Build> meant(String wanted) {
     List<Build> matches = matching(wanted);
-    checkOneRelease(
+    List<Build> known =
         matches.stream()
-            .filter(build -> !(Releases.hasOnlyAName(build) && build.notes().name().equals(wanted)))
-            .toList(),
-        wanted);
-    NodeStatus.checkOneService(matches, wanted);
-    return matches;
+            .filter(build -> !(Releases.mayBeAnybodys(build) && hasOnly(wanted, build)))
+            .toList();
+    return known.isEmpty() ? matches : known;
   }
 
-  private static void checkOneRelease(List<Build> matches, String wanted) {
+  /** One release, with those builds of its service and name that have no code yet. */
+  List<Build> findRelease(String wanted) throws IOException {
+    NodeStatus.checkOneService(matching(wanted), wanted);
+    List<Build> builds = meant(wanted);
+    checkOneRelease(
+        builds.stream()
+            .filter(build -> Releases.mayBeAnybodys(build) || !hasOnly(wanted, build))
+            .toList(),
+        wanted);
+    return builds;
+  }
+
+  private static boolean hasOnly(String name, Build build) {
+    return Releases.hasOnlyAName(build) && build.notes().name().equals(name);
+  }
+
+  static void checkOneRelease(List<Build> matches, String wanted) {
     if (matches.size() > 1 && !Releases.areOne(matches, wanted)) {
       List<String> all = matches.stream().map(Survey::title).toList();
       throw new IllegalArgumentException(

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.zip.CRC32C;
 
 /**
  * A file with the number of the last commit. It is overwritten in place, within one sector, and
@@ -69,9 +68,7 @@ final class MarkFile implements AutoCloseable {
 
   private static byte[] encode(long number) {
     ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(number);
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.array(), 0, Long.BYTES);
-    return bytes.putInt((int) checksum.getValue()).array();
+    return bytes.putInt(Records.crc(bytes.array(), Long.BYTES)).array();
   }
 
   @Override

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ final class Parity {
       for (int page = 0; page < parity.checksums.length; page++) {
         waits.begin();
         parity.readPage(file, page, bytes);
-        parity.checksums[page] = checksum(bytes, PAGE_BYTES);
+        parity.checksums[page] = Records.crc(bytes, PAGE_BYTES);
         xor(parity.columns[page % COLUMNS], bytes);
       }
       return parity;
@@ -80,7 +79,7 @@ final class Parity {
   private boolean readsWhole(FileChannel file, int page, byte[] bytes) {
     try {
       readPage(file, page, bytes);
-      return checksum(bytes, PAGE_BYTES) == checksums[page];
+      return Records.crc(bytes, PAGE_BYTES) == checksums[page];
     } catch (IOException badSector) {
       return false;
     }
@@ -106,17 +105,11 @@ final class Parity {
     }
   }
 
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
-  }
-
   /** Null if the file is cut or damaged. */
   static @Nullable Parity read(Path path) throws IOException {
     ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(path));
     int end = in.limit() - Integer.BYTES;
-    if (end < Long.BYTES || in.getInt(end) != checksum(in.array(), end)) {
+    if (end < Long.BYTES || in.getInt(end) != Records.crc(in.array(), end)) {
       return null;
     }
     Parity parity = new Parity(in.getLong());
@@ -132,7 +125,7 @@ final class Parity {
     ByteBuffer out = ByteBuffer.allocate(end + Integer.BYTES).putLong(fileBytes);
     Arrays.stream(checksums).forEach(out::putInt);
     Arrays.stream(columns).forEach(out::put);
-    Files.write(path, out.putInt(checksum(out.array(), end)).array());
+    Files.write(path, out.putInt(Records.crc(out.array(), end)).array());
     for (Path written : List.of(path, path.resolveSibling("."))) {
       try (FileChannel channel = FileChannel.open(written, READ)) {
         channel.force(true);

@@ -52,8 +52,13 @@ final class Records {
   }
 
   private static int checksumOf(byte[] bytes, int length) {
+    return Integer.rotateRight(crc(bytes, length), CHECKSUM_ROTATION) + CHECKSUM_OFFSET;
+  }
+
+  /** The plain CRC-32C of the first bytes. */
+  static int crc(byte[] bytes, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, 0, length);
-    return Integer.rotateRight((int) crc.getValue(), CHECKSUM_ROTATION) + CHECKSUM_OFFSET;
+    return (int) crc.getValue();
   }
 }

@@ -84,20 +84,13 @@ public final class RocksDisk implements Disk, AutoCloseable {
     void run() throws RocksDBException, IOException;
   }
 
-  /** Opens the store in a data folder. One that is damaged is set aside for an empty one. */
-  public RocksDisk(Path path, Executor replicaThread, Consumer<String> log) throws IOException {
-    this(path, replicaThread, log, new Waits());
-  }
-
-  /** The caller may watch {@code waits}, also while the store opens. */
+  /**
+   * Opens the store in a data folder. One that is damaged is set aside for an empty one. The caller
+   * may watch {@code waits}, also while the store opens.
+   */
   public RocksDisk(Path path, Executor replicaThread, Consumer<String> log, Waits waits)
       throws IOException {
     this(path, replicaThread, log, waits, SCRUB_AT_START_MS, Headroom.ROOMY_BYTES);
-  }
-
-  RocksDisk(Path path, Executor replicaThread, Consumer<String> log, long scrubMs)
-      throws IOException {
-    this(path, replicaThread, log, new Waits(), scrubMs, Headroom.ROOMY_BYTES);
   }
 
   RocksDisk(

@@ -52,7 +52,8 @@ public final class PeerNetwork implements Network {
     return new Links(new PeerLink(address, loop, names, log, this::stop, gossip::drop), gossip);
   }
 
-  private static List<InetAddress> lookUp(String host) {
+  /** None if the name does not resolve. It can hang too. */
+  public static List<InetAddress> lookUp(String host) {
     try {
       return List.of(InetAddress.getAllByName(host));
     } catch (UnknownHostException unknown) {

@@ -22,7 +22,7 @@ final class PlainStarts {
 
   private static final Pattern SERVICE = Pattern.compile("\\p{Alnum}[\\w.-]{0,62}");
 
-  /** docs/monitoring.md explains them. */
+  /** docs/cold-starts.md explains them. */
   private static final Set<String> CAUSES =
       Set.of(
           "jdk",

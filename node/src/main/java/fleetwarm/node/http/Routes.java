@@ -51,12 +51,12 @@ final class Routes {
     String method = head.method().name();
     int query = head.uri().indexOf('?');
     String path = query < 0 ? head.uri() : head.uri().substring(0, query);
-    if (method.equals("GET") && path.startsWith(Relaying.PATH)) {
-      serveRelay(path.substring(Relaying.PATH.length()), responder);
-      return;
-    }
     boolean isRelayed = head.uri().endsWith(Relaying.QUERY);
     try {
+      if (method.equals("GET") && path.startsWith(Relaying.PATH)) {
+        serveRelay(Relaying.nonce(path.substring(Relaying.PATH.length())), responder);
+        return;
+      }
       switch ((method.equals("HEAD") ? "GET" : method) + " " + path) {
         case "POST " + Request.PATH -> serveClient(body, isRelayed, responder);
         case "POST " + PeerFrames.PATH -> servePeer(body, responder);
@@ -129,15 +129,7 @@ final class Routes {
   }
 
   /** It needs no key: the frame is sealed, and only an answer under a key names it. */
-  private void serveRelay(String hex, Responder responder) {
-    byte[] nonce;
-    try {
-      nonce = Relaying.nonce(hex);
-    } catch (MalformedException e) {
-      countRefusal();
-      responder.text(BAD_REQUEST, e.getMessage() + "\n");
-      return;
-    }
+  private void serveRelay(byte[] nonce, Responder responder) {
     service.findSegment(
         nonce,
         responder::isAbandoned,

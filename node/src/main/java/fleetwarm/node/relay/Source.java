@@ -1,6 +1,7 @@
 package fleetwarm.node.relay;
 
 import fleetwarm.client.Address;
+import fleetwarm.node.http.PeerNetwork;
 import fleetwarm.protocol.Limits;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -25,7 +26,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -69,21 +69,12 @@ final class Source {
 
   /** It can hang, so another thread must call it. */
   void lookUp() {
-    List<InetAddress> found = hostsOf(address);
+    List<InetAddress> found = PeerNetwork.lookUp(address.host());
     if (!found.isEmpty()) {
       int place = target.isUnresolved() ? -1 : found.indexOf(target.getAddress());
       place = place < 0 || hasFailed ? (place + 1) % found.size() : place;
       target = new InetSocketAddress(found.get(place), address.port());
       hasFailed = false;
-    }
-  }
-
-  /** None if the name does not resolve. It can hang too. */
-  static List<InetAddress> hostsOf(Address address) {
-    try {
-      return List.of(InetAddress.getAllByName(address.host()));
-    } catch (UnknownHostException e) {
-      return List.of();
     }
   }
 

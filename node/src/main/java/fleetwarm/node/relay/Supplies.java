@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import fleetwarm.client.Address;
+import fleetwarm.node.http.PeerNetwork;
 import fleetwarm.protocol.Roster;
 import io.netty.channel.EventLoop;
 import java.net.InetAddress;
@@ -69,7 +70,7 @@ final class Supplies {
 
   /** Keeps a node for each host that the name has. */
   private CompletableFuture<Void> watch(Address name) {
-    return CompletableFuture.supplyAsync(() -> Source.hostsOf(name), lookups)
+    return CompletableFuture.supplyAsync(() -> PeerNetwork.lookUp(name.host()), lookups)
         .thenComposeAsync(
             hosts -> {
               later(() -> watch(name));

@@ -47,7 +47,7 @@ public final class BallotBox {
   /** The durable ballots that were cast in a generation, to choose the next. */
   List<Ballot> of(int generation) {
     Shelf shelf = store.shelf();
-    return shelf.namesBetween(ID, 0, Long.MAX_VALUE).stream()
+    return shelf.names(ID).stream()
         .map(name -> requireNonNull(shelf.entry(ID, name)))
         .filter(entry -> entry.label().routine().equals(routine(generation)))
         .map(entry -> Ballot.read(new ByteReader(requireNonNull(shelf.chunk(ID, entry.code())))))

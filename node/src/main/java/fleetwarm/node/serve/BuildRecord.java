@@ -66,8 +66,12 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
       code -= listings.size();
       notes.addAll(decode(shelf, id, Objects.requireNonNull(Note.Kind.of(routine)), listings));
     }
-    if (code <= 0 && RetiredReleases.sawTheEndOf(shelf, id.fingerprint())) {
+    String former = code > 0 ? null : RetiredReleases.formerCodeOf(shelf, id.fingerprint());
+    if (former != null) {
       notes.add(WAS_RETIRED);
+      if (Traits.isNamed(former)) {
+        notes.add(new Note(Note.Kind.FORMER_CODE, former, 0));
+      }
     }
     BuildNotes kept = new BuildNotes(notes);
     long bytes =

@@ -1,5 +1,7 @@
 package fleetwarm.node.serve;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
@@ -7,12 +9,16 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The code of the builds that this node has dropped. A release can come back with another
  * fingerprint, as on another kind of JVM, and must not pass for a new one.
  */
 final class RetiredReleases {
+  /** Also what cd585b2e stored for every build. */
+  private static final String UNNAMED = "\1";
+
   private RetiredReleases() {}
 
   static void add(Store store, BuildRecord build) {
@@ -20,13 +26,18 @@ final class RetiredReleases {
     // Notes alone do not tell which code an earlier epoch had.
     if (build.codeEntries() > 0 || (build.held().entries() > 0 && build.held().id().epoch() == 0)) {
       store.writeNote(nameOf(fingerprint, build.notes().code()), new byte[] {1});
-      store.writeNote(nameOf(fingerprint, fingerprint.toString()), new byte[] {1});
+      String code = Traits.isNamed(build.notes().code()) ? build.notes().code() : UNNAMED;
+      store.writeNote(nameOf(fingerprint, fingerprint.toString()), code.getBytes(UTF_8));
     }
   }
 
-  /** A disk that came after a build was retired does not know which code that had. */
-  static boolean sawTheEndOf(Shelf shelf, Hash fingerprint) {
-    return have(shelf, fingerprint, fingerprint.toString());
+  /**
+   * The release of a build that it has dropped, or {@link #UNNAMED}. It is null on a disk that came
+   * after the retire.
+   */
+  static @Nullable String formerCodeOf(Shelf shelf, Hash fingerprint) {
+    byte[] code = shelf.note(nameOf(fingerprint, fingerprint.toString()));
+    return code == null ? null : new String(code, UTF_8);
   }
 
   /** A build of cd585b2e or earlier left only its code, whatever its names were. */

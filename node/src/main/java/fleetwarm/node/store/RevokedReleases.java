@@ -58,9 +58,8 @@ public final class RevokedReleases {
     if (text == null) {
       return false;
     }
-    Traits traits = Traits.parse(new String(text, UTF_8));
-    return Stream.of(traits.release(), traits.anyRelease())
-        .map(release -> store.build(standIn(publish.fingerprint(), release)).id())
-        .anyMatch(standIn -> LastingRevocations.isIn(standIn, store));
+    String release = Traits.parse(new String(text, UTF_8)).release();
+    return LastingRevocations.isIn(
+        store.build(standIn(publish.fingerprint(), release)).id(), store);
   }
 }

@@ -117,17 +117,17 @@ public final class Shelf {
     return record == null ? List.of() : LogRecord.read(new ByteReader(record)).names();
   }
 
-  /** The names of a build's entries in the records after {@code after}, up to {@code end}. */
-  public List<Hash> namesBetween(BuildId build, long after, long end) {
+  /** The names of all of a build's entries. */
+  public List<Hash> names(BuildId build) {
     List<Hash> names = new ArrayList<>();
-    for (long sequence : sequences(build, after, end)) {
+    for (long sequence : sequences(build)) {
       names.addAll(namesAt(sequence));
     }
     return names;
   }
 
-  List<Long> sequences(BuildId build, long after, long end) {
-    return sequences(build, after, end, Integer.MAX_VALUE);
+  List<Long> sequences(BuildId build) {
+    return sequences(build, 0, Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   /** Of a routine with very many entries, only the latest are listed, here and below. */

@@ -261,7 +261,7 @@ public final class Store {
     List<Note> kept = LastingRevocations.outlasting(old.id(), next, this);
     onDrop.accept(old);
     // No record may outlast its entries: a peer would ask for them for ever.
-    shelf.sequences(old.id(), 0, Long.MAX_VALUE).forEach(this::deleteRecord);
+    shelf.sequences(old.id()).forEach(this::deleteRecord);
     if (syncing != null) {
       syncing.records.forEach(
           (sequence, build) -> {

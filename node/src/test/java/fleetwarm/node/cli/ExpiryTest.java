@@ -57,6 +57,15 @@ class ExpiryTest {
   }
 
   @Test
+  void choose_nameThatBeginsWithALinesService_isSparedByThatLine() throws IOException {
+    for (int age = 10; age <= 20; age += 10) {
+      add("", age, age, "ledger-api-" + age);
+      add("", age, age, "ledgers-" + age);
+    }
+    assertThat(expired("ledger never\n* unused-for 1d")).containsExactly("ledgers-20");
+  }
+
+  @Test
   void choose_whateverThePolicy_sparesThePinnedTheRunningAndTheNewest() throws IOException {
     add("pay", 2, 90, "used last");
     add("pay", 3, 3, "newest");

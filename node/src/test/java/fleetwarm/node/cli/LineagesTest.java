@@ -23,6 +23,11 @@ class LineagesTest {
   @CsvSource({
     "pay-1.4.0, pay",
     "pay-1.4.0-rc1, pay",
+    "team/pay:1.4.0-42, team/pay",
+    "pay-1.4.0-fd5bf25, pay",
+    "api-2.0-7, api-2.0",
+    "shard-2-1.4.0, shard-2",
+    "1.4.0-42, ''",
     "pay:v7, pay",
     "pay@fd5bf258, pay",
     "shard-2-v3, shard-2",

@@ -416,26 +416,99 @@ class PipelineTest {
   }
 
   @Test
-  void revoke_releaseWithNoCodeYet_coversItsLaterBuilds() throws Exception {
+  void revoke_byName_takesRetiredBuildsOfThatReleaseAlone() throws Exception {
     cluster.startAll();
-    ran(BUILD, BEGUN);
-    assertThat(run("revoke", "--expect=0", "main").out()).contains("every later build named");
+    isRevokedOnceSaved(1, "bad", "main");
+    isRevokedOnceSaved(2, "bad", "next");
+    isRevokedOnceSaved(3, "good", "main");
+    for (Hash build : List.of(kind(1), kind(2), kind(3))) {
+      LocalCluster.await("the retire", () -> run("retire", build.toString()).status() == 0);
+    }
+    cluster.stop(0, 1, 2);
+    cluster.startAll();
+    isRevokedOnceSaved(4, "bad", "main");
 
-    assertThat(isRevokedOnceSaved(2, "bad", "main")).isTrue();
-    assertThat(isRevokedOnceSaved(3, "bad", "next")).isFalse();
+    try (CacheClient ofAnotherName = start(cluster.addresses(), kind(2), "")) {
+      ofAnotherName.reportCold("a test");
+      LocalCluster.await("the instance", () -> run("status").out().contains("0 of 1"));
+      assertThat(run("revoke", "--expect=0", "main").status()).isZero();
+    }
+    assertThat(builds())
+        .filteredOn(build -> build.notes().revoked())
+        .extracting(NodeStatus.Build::fingerprint)
+        .containsExactlyInAnyOrder(kind(1), kind(4));
   }
 
   @Test
-  void revoke_longestNameWithNoCodeYet_coversItsLaterBuilds() throws Exception {
+  void revoke_besideARunningRetiredBuildThatHasOnlyTheName_failsAndNamesIt() throws Exception {
     cluster.startAll();
-    String name = "n".repeat(128);
-    try (CacheAdmin admin = cluster.admin()) {
-      admin.save(BUILD, new Note(Note.Kind.NAME, name, 1));
-    }
-    assertThat(run("revoke", "--expect=0", name).out()).contains("every later build named");
+    isRevokedOnceSaved(1, "earlier", "v42");
+    LocalCluster.await("the retire", () -> run("retire", kind(1).toString()).status() == 0);
+    name(1, "v42");
+    isRevokedOnceSaved(2, "bad", "v42");
 
-    assertThat(isRevokedOnceSaved(2, "bad", name)).isTrue();
-    assertThat(isRevokedOnceSaved(3, "bad", name.substring(1) + "2")).isFalse();
+    try (CacheClient instance = start(cluster.addresses(), kind(1), "")) {
+      instance.reportCold("a test");
+      LocalCluster.await("the instance", () -> run("status").out().contains("0 of 1"));
+      assertThat(run("revoke", "--expect=0", "v42").err())
+          .contains("still run the retired build " + kind(1));
+    }
+  }
+
+  @Test
+  void revoke_releaseWithNoCodeYet_takesNoOtherCode() throws Exception {
+    cluster.startAll();
+    ran(BUILD, BEGUN);
+    assertThat(run("revoke", "--expect=0", "main").out())
+        .contains("revoked " + BUILD, "cannot tell its later builds");
+
+    assertThat(isRevokedOnceSaved(2, "mended", "main")).isFalse();
+  }
+
+  @Test
+  void revoke_besideBuildsThatMayBeAnybodys_leavesThemToTheirFirstCode() throws Exception {
+    cluster.startAll();
+    assertThat(isRevokedOnceSaved(1, "bad", "v42")).isFalse();
+    name(2, "v42");
+    name(3, "v42");
+    assertThat(run("revoke", "--expect=0", "v42").out()).contains("kept " + kind(2));
+
+    assertThat(isRevokedOnceSaved(2, "another service", "v42")).isFalse();
+    assertThat(isRevokedOnceSaved(3, "bad", "v42")).isTrue();
+  }
+
+  @Test
+  void revoke_nameOfSeveralCodes_takesThemOnlyIfItTellsTheService() throws Exception {
+    cluster.startAll();
+    isRevokedOnceSaved(1, "pay", "v42");
+    isRevokedOnceSaved(2, "shop", "v42");
+    assertThat(run("revoke", "--expect=0", "v42").err()).contains("fits several builds");
+    assertThat(builds()).noneMatch(build -> build.notes().revoked());
+
+    isRevokedOnceSaved(3, "bad", "pay-42");
+    name(4, "pay-42");
+    assertThat(run("revoke", "--expect=0", "pay-42").out())
+        .contains("revoked " + kind(3), "revoked " + kind(4));
+  }
+
+  @Test
+  void unpinAndReseed_besideABuildThatMayBeAnybodys_leaveIt() throws Exception {
+    cluster.startAll();
+    name(2, "main");
+    assertThat(run("pin", "main").status()).isZero();
+    saveRelease(1, "good");
+
+    assertThat(run("reseed", "main").out()).contains(kind(1) + " ").doesNotContain(kind(2) + " ");
+    assertThat(run("unpin", "main").err()).contains("the pin of " + kind(2));
+    assertThat(builds()).allMatch(build -> build.notes().pinned());
+    assertThat(run("unpin", kind(2).toString()).status()).isZero();
+    assertThat(builds()).noneMatch(build -> build.notes().pinned());
+  }
+
+  private void name(int kind, String name) throws Exception {
+    try (CacheAdmin admin = cluster.admin()) {
+      admin.save(kind(kind), new Note(Note.Kind.NAME, name, 1));
+    }
   }
 
   @Test
@@ -444,10 +517,12 @@ class PipelineTest {
     assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
     assertThat(run("revoke", "--expect=0", "main").status()).isZero();
 
-    try (CacheClient later = startOfRelease(2, "bad");
+    // The first node to get the publish revokes the build, and the others may copy that before
+    // they get it. A follower would give up on one node's word, so this client does not follow.
+    try (CacheClient later = CacheClient.startWithoutReceiving(ofRelease(2, "bad"));
         CacheAdmin admin = cluster.admin()) {
       assertThat(later.publish("r", 1, new byte[1], List.of()).await(PATIENCE_MS))
-          .isEqualTo(Publication.State.SAVED);
+          .isIn(Publication.State.SAVED, Publication.State.REFUSED);
       assertThatThrownBy(() -> admin.fetch(kind(2), "r", "")).hasMessageContaining("revoked");
     }
   }
@@ -536,15 +611,40 @@ class PipelineTest {
     assertThat(awaitAutomatic().err()).contains("is being seeded again");
   }
 
+  @Test
+  void await_autoSeedBesideARunningBuildWithNoNameYet_waitsForThatToo() throws Exception {
+    cluster.startAll();
+    ran(BUILD, BEGUN, State.SEEDED);
+    Traits traits = Traits.of(Map.of(Traits.CODE, "good", Traits.NAME, "main"));
+    try (CacheClient stranger = start(cluster.addresses(), OTHER_BUILD, "shop")) {
+      stranger.reportCold("a test");
+      LocalCluster.await("the stranger", () -> run("status").out().contains("named 'shop'"));
+      assertThat(awaitAutomatic().status()).isZero();
+    }
+    try (CacheClient late = startOfRelease(7, "good")) {
+      late.reportCold("a test");
+      LocalCluster.await("the instance", () -> awaitAutomatic().err().contains("no code yet"));
+    }
+
+    var config = new CacheClient.Config(cluster.addresses(), cluster.key, kind(7), "", "", traits);
+    try (CacheClient beforeItsName = CacheClient.start(config, entries -> {})) {
+      beforeItsName.publish("r", 1, new byte[1], List.of());
+      assertThat(beforeItsName.save(PATIENCE_MS)).isEmpty();
+      LocalCluster.await("its code", () -> awaitAutomatic().err().contains("has had no seeder"));
+    }
+  }
+
   private Result awaitAutomatic() {
     return run("await", "--auto-seed", "--name=main", "--timeout=0s");
   }
 
   private CacheClient startOfRelease(int kind, String code) {
+    return CacheClient.start(ofRelease(kind, code), entries -> {});
+  }
+
+  private CacheClient.Config ofRelease(int kind, String code) {
     Traits traits = Traits.of(Map.of(Traits.CODE, code, Traits.NAME, "main"));
-    var config =
-        new CacheClient.Config(cluster.addresses(), cluster.key, kind(kind), "", "main", traits);
-    return CacheClient.start(config, entries -> {});
+    return new CacheClient.Config(cluster.addresses(), cluster.key, kind(kind), "", "main", traits);
   }
 
   private void saveRelease(int kind, String code) throws Exception {

@@ -84,8 +84,20 @@ class WarmthTest {
                 + " there; agent is absent here and x there");
     awaitStatus(
         "%.16s: 0 of 1 instances are warm\n".formatted(UNSEEDED)
-            + "      1  no entries; differs from 'pay-1' in heap, agent\n");
+            + "      1  no entries; differs in heap, agent from 'pay-1'\n");
     assertThat(status()).containsPattern(BUILD + " +0 +1 ");
+  }
+
+  @Test
+  void unseeded_namedAfterALongImage_statusStillSaysWhatDiffers() throws Exception {
+    String name = "registry.example.com/a-team-with-a-long-name/pay:1.4.0-42";
+    seed(BUILD, name, "code\tpay\nheap\t2048 MB\n");
+    clients.add(
+        CacheClient.start(
+            config(UNSEEDED, cluster.key.forReaders(), name, "code\tpay\nheap\t2560 MB\n"),
+            entries -> {}));
+
+    awaitStatus(" in heap");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -82,7 +83,7 @@ class RocksDiskTest {
   void open_fileCutOrChangedAnywhere_hasEverythingOrIsSetAside(String kind) throws IOException {
     Path whole = folder.resolve("whole");
     for (int run = 0; run < 3; run++) {
-      try (RocksDisk disk = new RocksDisk(whole, Runnable::run, log::add)) {
+      try (RocksDisk disk = new RocksDisk(whole, Runnable::run, log::add, new Waits())) {
         put(disk, 2 * run);
         put(disk, 2 * run + 1);
       }
@@ -157,14 +158,14 @@ class RocksDiskTest {
     Files.write(table, bytes);
 
     CompletableFuture<Runnable> onReplicaThread = new CompletableFuture<>();
-    try (RocksDisk disk = new RocksDisk(folder, onReplicaThread::complete, log::add, 0)) {
+    try (RocksDisk disk = openScrubbing(onReplicaThread::complete, 0)) {
       assertThat(log).isEmpty();
       assertThatThrownBy(onReplicaThread.get(30, TimeUnit.SECONDS)::run)
           .isInstanceOf(DiskException.class);
       assertThatThrownBy(() -> disk.scan(new byte[] {1}, new byte[] {1}, (key, value) -> true))
           .isInstanceOf(DiskException.class);
     }
-    new RocksDisk(folder, Runnable::run, log::add, 0).close();
+    openScrubbing(Runnable::run, 0).close();
     assertThat(log).singleElement().asString().contains("the store is damaged");
   }
 
@@ -216,7 +217,7 @@ class RocksDiskTest {
     Path table = tableWithParity();
     byte[] whole = Files.readAllBytes(table);
     BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
-    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, log::add);
+    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, log::add, new Waits());
         RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
       file.setLength(whole.length + 1);
       LocalCluster.await("the lack", disk::lacksFiles);
@@ -272,7 +273,7 @@ class RocksDiskTest {
     Files.write(table, bytes);
     Scrubber.markSuspect(folder.resolve("store"), "a read failed in another file");
 
-    new RocksDisk(folder, stop -> {}, log::add, 0).close();
+    openScrubbing(stop -> {}, 0).close();
 
     assertThat(log).isEmpty();
   }
@@ -366,7 +367,7 @@ class RocksDiskTest {
     try (RocksDisk disk = open()) {
       put(disk, 1);
     }
-    try (RocksDisk disk = new RocksDisk(folder, Runnable::run, log::add, 60_000)) {
+    try (RocksDisk disk = openScrubbing(Runnable::run, 60_000)) {
       put(disk, 2);
       spoil(newest(folder, kind), how);
       if (writes) {
@@ -387,7 +388,7 @@ class RocksDiskTest {
     try (RocksDisk disk = open()) {
       fill(disk, 1, 200);
     }
-    try (RocksDisk disk = new RocksDisk(folder, Runnable::run, log::add, 0)) {
+    try (RocksDisk disk = openScrubbing(Runnable::run, 0)) {
       for (File table : folder.resolve("store").toFile().listFiles()) {
         if (table.getName().endsWith(".sst")) {
           Files.deleteIfExists(table.toPath());
@@ -440,7 +441,7 @@ class RocksDiskTest {
     LocalCluster.copy(whole, copy);
     Files.write(copy.resolve(file), damaged);
     log.clear();
-    try (RocksDisk disk = new RocksDisk(copy, Runnable::run, log::add)) {
+    try (RocksDisk disk = new RocksDisk(copy, Runnable::run, log::add, new Waits())) {
       long held =
           IntStream.range(0, 6).filter(key -> disk.contains(new byte[] {(byte) key})).count();
       assertThat(held).as(how).isEqualTo(disk.replacesDamaged() ? 0 : 6);
@@ -457,7 +458,7 @@ class RocksDiskTest {
   }
 
   private RocksDisk open() throws IOException {
-    return new RocksDisk(folder, Runnable::run, log::add);
+    return new RocksDisk(folder, Runnable::run, log::add, new Waits());
   }
 
   private static void put(Disk disk, int key) {
@@ -483,5 +484,10 @@ class RocksDiskTest {
           .max(Path::compareTo)
           .orElseThrow();
     }
+  }
+
+  private RocksDisk openScrubbing(Executor replicaThread, long scrubMs) throws IOException {
+    return new RocksDisk(
+        folder, replicaThread, log::add, new Waits(), scrubMs, Headroom.ROOMY_BYTES);
   }
 }

@@ -3,6 +3,7 @@ package fleetwarm.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.PeerMessage.LogPage;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Latches;
@@ -32,7 +33,7 @@ class LastingRevocationsTest {
 
   @BeforeEach
   void open(@TempDir Path folder) throws Exception {
-    disk = new RocksDisk(folder, replicaThread::add, line -> {});
+    disk = new RocksDisk(folder, replicaThread::add, line -> {}, new Waits());
     store = new Store(disk);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.Disk;
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Store;
@@ -41,7 +42,8 @@ class ChainWriterTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void write_chunkIsGone_warnsUnlessTheBuildWasJustRetired(boolean retired) throws Exception {
-    try (RocksDisk disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {});
+    try (RocksDisk disk =
+            new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {}, new Waits());
         Spool spool =
             new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> 0, disk.waits())) {
       store = new Store(watched(disk));

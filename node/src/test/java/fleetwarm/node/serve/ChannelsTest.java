@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Cursor;
@@ -23,7 +24,7 @@ class ChannelsTest {
   @Test
   void beat_tooManyChannels_closesIdleOnesBeforeAnOlderThatBoots(@TempDir Path folder)
       throws Exception {
-    try (RocksDisk disk = new RocksDisk(folder, Runnable::run, line -> {});
+    try (RocksDisk disk = new RocksDisk(folder, Runnable::run, line -> {}, new Waits());
         Spool spool =
             new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs, disk.waits())) {
       Channels channels = new Channels(contextThatDoesNoWork(new Store(disk), spool));

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.replica.Host;
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.Need;
@@ -46,7 +47,7 @@ class EditionsTest {
   @BeforeEach
   void storeSmallEntriesAndThenALargeOne(@TempDir Path folder) throws Exception {
     BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
-    disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {});
+    disk = new RocksDisk(folder.resolve("data"), replicaThread::add, line -> {}, new Waits());
     spool = new Spool(folder, Quotas.STANDARD, 4_096, disk::freeBytes, () -> nowMs, disk.waits());
     Store store = new Store(disk);
     SplittableRandom random = new SplittableRandom(1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.BuildNotes;
@@ -34,7 +35,7 @@ class NotesTest {
 
   @BeforeEach
   void open(@TempDir Path folder) throws Exception {
-    disk = new RocksDisk(folder, replicaThread::add, line -> {});
+    disk = new RocksDisk(folder, replicaThread::add, line -> {}, new Waits());
     store = new Store(disk);
   }
 

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
@@ -30,7 +31,7 @@ class RevocationsTest {
 
   @Test
   void sendOf_codeThatWasChosenBeforeAPurge_neverLeaves(@TempDir Path folder) throws Exception {
-    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {})) {
+    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {}, new Waits())) {
       Store store = new Store(disk);
       save(store, new Note(Note.Kind.NAME, "shop", 1));
       assertThat(endOfAPoll(store)).containsExactly("send");
@@ -51,7 +52,7 @@ class RevocationsTest {
   /** A client of cd585b2e that was away during the purge drops its code only if it hears this. */
   @Test
   void answer_ofABuildThatWasPurged_tellsHowOften(@TempDir Path folder) throws Exception {
-    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {})) {
+    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {}, new Waits())) {
       Store store = new Store(disk);
       store.raiseEpoch(new BuildId(BUILD.fingerprint(), Epochs.afterAPurge(0) + 1));
       store.flush();

@@ -171,7 +171,7 @@ final class Promises {
     Set<Set<Item>> holdings = new HashSet<>();
     for (Shelf disk : lists.get().get(0).stream().map(SimNode::inspect).toList()) {
       BuildId build = disk.build(fingerprint).id();
-      List<Hash> names = disk.namesBetween(build, 0, Long.MAX_VALUE);
+      List<Hash> names = disk.names(build);
       Set<Item> items = new HashSet<>();
       names.forEach(name -> items.add(new Item(build, name)));
       check(items.size() == names.size(), () -> "an entry is logged twice");

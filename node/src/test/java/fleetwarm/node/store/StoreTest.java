@@ -3,6 +3,7 @@ package fleetwarm.node.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.disk.RocksDisk;
+import fleetwarm.node.disk.Waits;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
@@ -15,7 +16,7 @@ class StoreTest {
   @Test
   void writeNote_oftenInOneCommit_keepsOnlyTheLastValue(@TempDir Path folder) throws Exception {
     BlockingQueue<Runnable> replicaThread = new LinkedBlockingQueue<>();
-    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {})) {
+    try (RocksDisk disk = new RocksDisk(folder, replicaThread::add, line -> {}, new Waits())) {
       Store store = new Store(disk);
       for (int i = 1; i <= 100; i++) {
         store.writeNote("list", Arrays.copyOf(new byte[] {(byte) i}, 1 << 20));

@@ -143,11 +143,9 @@ final class TypeFlow {
         }
       }
       default -> {
+        execute(opcode, operand);
         if (Body.isBranch(opcode)) {
-          execute(opcode, operand);
           reach(operand, slots, sp);
-        } else {
-          execute(opcode, operand);
         }
         return true;
       }

@@ -2,12 +2,16 @@ package fleetwarm.sharing.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,41 +49,59 @@ public final class RequestCounter {
     labels = labelsIn(wanted.group(2));
   }
 
-  /** Takes the counter. If nothing follows, it prints the count, or nothing if there is none. */
-  public static void main(String[] words) throws InterruptedException {
-    if (words.length > 1) {
-      awaitAndExit(words);
+  /**
+   * Takes the counter, and maybe a count to wait for. It ends as soon as its input does, which is
+   * when the instance ends: whoever reads their common standard error waits for both.
+   */
+  public static void main(String[] words) throws IOException, InterruptedException {
+    int status;
+    // The JVM's exit would wait for a thread that still reads.
+    try (FileChannel input = new FileInputStream(FileDescriptor.in).getChannel()) {
+      Thread watch = new Thread(() -> haltAtEndOf(input));
+      watch.setDaemon(true);
+      watch.start();
+      status = words.length > 1 ? await(words[0], words[1]) : print(words[0]);
     }
+    System.exit(status);
+  }
+
+  private static void haltAtEndOf(FileChannel input) {
     try {
-      RequestCounter counter = new RequestCounter(words[0]);
-      System.out.println((long) counter.countIn(counter.fetch()));
-    } catch (IOException | IllegalArgumentException noCount) {
-      System.exit(1);
+      input.read(ByteBuffer.allocate(1));
+      Runtime.getRuntime().halt(1);
+    } catch (IOException closed) {
+      // The work is done.
     }
   }
 
-  /**
-   * Takes the counter, the count and the seeder's pid. Its status is 0 at that count, and 1 if it
-   * is orphaned. It prints the status too, for a seeder that ignores SIGCHLD.
-   */
-  private static void awaitAndExit(String[] words) throws InterruptedException {
-    int status;
+  /** Prints the count, or nothing if there is none. */
+  private static int print(String counter) {
     try {
-      RequestCounter counter = new RequestCounter(words[0]);
-      status = counter.await(Long.parseLong(words[1]), Long.parseLong(words[2])) ? 0 : 1;
+      System.out.println((long) new RequestCounter(counter).count());
+      return 0;
+    } catch (IOException | IllegalArgumentException noCount) {
+      return 1;
+    }
+  }
+
+  /** Gives the status 0 at that count. It prints that too, for a seeder that ignores SIGCHLD. */
+  private static int await(String counter, String requests) throws InterruptedException {
+    int status = 0;
+    try {
+      new RequestCounter(counter).await(Long.parseLong(requests));
     } catch (IOException | IllegalArgumentException e) {
       System.err.println("fleetwarm: --counter is wrong: " + e.getMessage());
       status = 2;
     }
     System.out.println(status);
-    System.exit(status);
+    return status;
   }
 
-  private boolean await(long requests, long seeder) throws InterruptedException {
-    for (int failures = 0; isChildOf(seeder); Thread.sleep(POLL_MS)) {
+  private void await(long requests) throws InterruptedException {
+    for (int failures = 0; ; Thread.sleep(POLL_MS)) {
       try {
-        if (countIn(fetch()) >= (double) requests) {
-          return true;
+        if (count() >= (double) requests) {
+          return;
         }
       } catch (IOException | NumberFormatException e) {
         if (++failures == SILENT_POLLS) {
@@ -87,14 +109,9 @@ public final class RequestCounter {
         }
       }
     }
-    return false;
   }
 
-  private static boolean isChildOf(long pid) {
-    return ProcessHandle.current().parent().filter(parent -> parent.pid() == pid).isPresent();
-  }
-
-  private String fetch() throws IOException {
+  private double count() throws IOException {
     URLConnection connection = page.openConnection(Proxy.NO_PROXY);
     connection.setConnectTimeout(PATIENCE_MS);
     connection.setReadTimeout(PATIENCE_MS);
@@ -104,7 +121,7 @@ public final class RequestCounter {
       if (in.read() >= 0) {
         throw new IOException("the page has over 4 MiB");
       }
-      return new String(bytes, UTF_8);
+      return countIn(new String(bytes, UTF_8));
     }
   }
 

@@ -17,7 +17,7 @@ public class Depot {
     long sum = RELEASE;
     for (int i = 0; i < 180; i++, Thread.sleep(30)) sum += boot(i);
     for (int i = 0; i < 20_000; i++) sum += parse0(i);
-    Thread.sleep(4000);
+    %s
     long buys = buy(1), sells = sell(1);
     System.out.println("up " + sum);
     java.io.File file = new java.io.File("traffic");
@@ -39,8 +39,8 @@ def methods(kind, count, step):
 
 
 class Depot:
-    def __init__(self, rig):
-        self.rig, self.running = rig, {}
+    def __init__(self, rig, after_boot=""):
+        self.rig, self.after_boot, self.running = rig, after_boot, {}
         self.send("")
 
     def build(self, release):
@@ -58,7 +58,7 @@ class Depot:
                 methods("sell", 12, plain),
             ]
             with open(folder + "/Depot.java", "w") as source:
-                source.write(SERVICE % (release, "\n".join(parts)))
+                source.write(SERVICE % (release, "\n".join(parts), self.after_boot))
             if subprocess.run(
                 [os.environ["JAVA_HOME"] + "/bin/javac", "-d", folder, folder + "/Depot.java"]
             ).returncode:
