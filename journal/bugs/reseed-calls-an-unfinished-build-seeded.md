@@ -1,0 +1,13 @@
+# 'status' shows SEEDED 100% for a build of which no seeder has ever finished, once a second round has begun (open)
+
+**Found by** a model tester, at 160ad050.
+
+**D10, O43. False success.** `status` shows `SEEDED` 100%, and `seeded_percent` 100, for a build of which no seeder has ever finished. It stays so when no seeder is left. `await` is not fooled.
+
+**Trigger.** A build's seeders are stopped before they finish, an operator runs `reseed`, and one instance starts. It needs no traffic.
+
+**Cause.** `AutoSeeding.of(Round)` takes any open round with a count above 1 for `RESEEDING`, and `hasFinished` takes that for a finished seeder. `Election.seat` raises the count whether or not a round was ever done.
+
+**Seen.** 3 of 3; the controls before `reseed` held each time.
+
+**Test.** `faults/seeding/reseed-calls-an-unfinished-build-seeded`, an expected failure.
