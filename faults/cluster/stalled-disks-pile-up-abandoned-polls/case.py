@@ -8,15 +8,14 @@ import struct
 import subprocess
 import time
 
-from rig import CORES, HERE, HOME, WORK, Fleet, Nodes, broken, end, watch
+from rig import CORES, HERE, WORK, Fleet, Nodes, broken, end, watch
 
 if len(CORES) < 7:
     broken("it needs seven cores")
 COUNT, pages = int(os.environ.get("FOLLOWERS", 14000)), {}
-sources = [
-    path for path in (HERE / "../../lib/cluster/disk.c", HOME / "../../faults/lib/cluster/disk.c") if path.exists()
-]
-subprocess.run(["gcc", "-shared", "-fPIC", "-O", "-o", WORK / "disk.so", sources[0], "-ldl"], check=True)
+subprocess.run(
+    ["gcc", "-shared", "-fPIC", "-O", "-o", WORK / "disk.so", HERE / "../cluster/disk.c", "-ldl"], check=True
+)
 
 
 def faulty_disk(nodes, i):
