@@ -44,3 +44,17 @@ A test program allocated 200 MB a second at a fixed rate for its first 8 s, with
 A seeder's guard reads its group's usage, so it sees huge pages like any memory. A seeder of shop with `-Xmx256m` in a real group of 660 MiB, which just got the flag by the first rule, stopped seeding and served on at 592 MiB. The flag was already no part of the fingerprint.
 
 **Test.** `faults/launcher/huge-pages-suit-the-host-and-the-limit`.
+
+## The default is gone
+
+**Problem.** The rules above grew to seven, and a tester still found three sets of options with which the flag changed a service's output. It could also exhaust a host that has no limits, and a limit on a parent group hid itself from the launcher. The gain was never the cache's.
+
+| Option | Verdict |
+| --- | --- |
+| Three more rules | Each JDK has other sizes that it rounds, so the list would never be whole. |
+| `MADV_COLLAPSE` from the agent | A feature, and no part of sharing code. |
+| **Add nothing, and let `doctor` advise** | Chosen. 190 lines of C went, with the launcher's reader of control groups. |
+
+**Cost.** It falls on services with no memory limit, on hosts in `madvise` mode, until they give the flag themselves. By the timings above, a warm payments goes from 119 to 129% of default `java`'s speed to 100 or 101%. On AMD, payments had 112% and routes 110% with the launcher's flag. These were not timed again, since the flag is the same whoever gives it. Pods with a limit never had it. The lab gives both sides the same pages.
+
+**Test.** `faults/launcher/huge-pages-change-a-services-output`. The case for the rules, `huge-pages-suit-the-host-and-the-limit`, went with them.

@@ -1,17 +1,13 @@
-# The launcher adds huge pages where they put a warning on standard output, or change the heap's size (open)
+# The launcher's huge pages put a warning on standard output, or changed the heap's size
 
 **Found by** a model tester, at 160ad050.
 
-B1, J29, L21. Wrong answer, with unusual options, on a host in `madvise` mode.
+**How it showed.** On a host in `madvise` mode, three sets of options gave other output than under plain `java`. With `-XX:+UseZGC -XX:-UseShenandoahGC`, and with `-Xmaxjitcodesize12m -XX:+SegmentedCodeCache`, the JVM warned on standard output. With `-XX:GCCardSizeInBytes=256` and an odd `-Xmx`, `maxMemory()` was 1 MB larger.
 
-Triggers, each of which gets `-XX:+UseTransparentHugePages`:
+**Cause.** The launcher added `-XX:+UseTransparentHugePages` unless one of its rules spoke against that, and the rules did not know these options.
 
-- `-XX:+UseZGC -XX:-UseShenandoahGC`, as to override an image's collector. The JVM warns on standard output.
-- `-XX:GCCardSizeInBytes=256` with an odd `-Xmx`. `maxMemory()` is 1 MB larger.
-- `-Xmaxjitcodesize12m -XX:+SegmentedCodeCache`. The JVM warns on standard output.
+**Fix.** It [adds the flag no more](../huge-pages.md#the-default-is-gone), and `doctor` advises it. The launcher also knows `-Xmaxjitcodesize` now, as another spelling of a code cache that is too small for the agent.
 
-Cause: `note_for_pages` in `jvm_options.c` keeps one flag for both collectors, so turning either off clears it. It does not know that small cards make the heap's unit less than 2 MB. `note_for_agent` does not know that spelling of `ReservedCodeCacheSize`.
+**Test.** `faults/launcher/huge-pages-change-a-services-output`.
 
-3 of 3 each, controls 0 of 3. The warnings are JDK 25's.
-
-**Test.** `faults/launcher/huge-pages-change-a-services-output`, an expected failure.
+**Cost.** A service with no memory limit loses 10 to 20% of its speed on such a host, until it gives the flag itself.

@@ -5,7 +5,7 @@
 #include <stdlib.h>
 #include <unistd.h>
 
-#include "huge_pages.h"
+#include "jvm_options.h"
 #include "messages.h"
 #include "processes.h"
 #include "service.h"
@@ -22,14 +22,6 @@ static void tell(Obstacle obstacle) {
 void refuse(Obstacle obstacle) {
   tell(obstacle);
   exit(DOES_NOT_SHARE);
-}
-
-void advise_on_pages(const JvmOptions *jvm) {
-  const char *risk = may_ask_for_huge_pages(jvm) ? risk_of_huge_pages(jvm) : NULL;
-  if (!risk) return;
-  printf("Note: this JVM gets no huge pages, as %s. They often gain a tenth, so try %s.\n", risk,
-         HUGE_PAGES);
-  fflush(stdout);
 }
 
 List for_examination(List command) {

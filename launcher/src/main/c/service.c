@@ -6,7 +6,6 @@
 
 #include "doctor.h"
 #include "files.h"
-#include "huge_pages.h"
 #include "installation.h"
 #include "jdk.h"
 #include "messages.h"
@@ -31,7 +30,6 @@ static void add_our_options(List *command, const char *home, const Jdk *jdk, Jvm
   if (is_keyless) ADD(command, "-Dfleetwarm.counted=");
   if (own->script) ADD(command, format("-Dfleetwarm.script=%s", *own->script));
   if (may_widen_profiles(jvm, own)) ADD(command, format("@%s/conf/profile.options", home));
-  if (may_ask_for_huge_pages(jvm) && !risk_of_huge_pages(jvm)) ADD(command, HUGE_PAGES);
   if (doubles_stacks) double_main_stack(command, jvm);
   // This puts the agent's heap on top of the service's, and sizes the other threads' stacks.
   ADD(command, format("-agentpath:%s=%s%s", heap_library_in(home, jdk),
@@ -70,7 +68,6 @@ static Obstacle start_with_agent(const char *home, const char *java, List given,
         "our options would take the command line past the 4 KiB that ProcessHandle reads",
         .remedy = "Put some of yours in an @file");
   }
-  if (own->examines) advise_on_pages(jvm);
   // The agent waits for the key, but a short job would end before it has told a node.
   if (is_keyless) count_plain_start(home, "key", agent_words(own));
   return OBSTACLE("the system does not start java with our options",

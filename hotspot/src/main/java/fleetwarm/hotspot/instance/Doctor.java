@@ -18,6 +18,8 @@ import fleetwarm.sharing.Division;
 import fleetwarm.sharing.cli.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -117,10 +119,26 @@ final class Doctor {
           "the JVM picks its collector by the machine's size, and each makes another build."
               + " Name one, such as -XX:+UseG1GC");
     }
+    if (!VmFlags.isGiven("UseTransparentHugePages")
+        && !VmFlags.isOn("UseZGC")
+        && hostAwaitsAsking()) {
+      note(
+          "this host gives huge pages only on request. -XX:+UseTransparentHugePages often gains a"
+              + " tenth, with or without shared code, but can make all of the heap resident");
+    }
     if (build.changedFile() != null) {
       refuse(
           build.changedFile() + " changed as the JVM started, so no other has its build",
           "If it is no part of the code, give --not-code");
+    }
+  }
+
+  private static boolean hostAwaitsAsking() {
+    try {
+      return Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[madvise]");
+    } catch (IOException hasNoHugePages) {
+      return false;
     }
   }
 

@@ -38,9 +38,7 @@ public final class JvmOptions {
 
   @Option(
       names = "--default-pages",
-      description =
-          "Give no JVM a flag for huge pages, so that only the launcher asks for them."
-              + " Otherwise plain java gets them too.")
+      description = "Give no JVM the flag for huge pages. Otherwise all get it.")
   boolean hasDefaultPages;
 
   @Option(
@@ -85,7 +83,7 @@ public final class JvmOptions {
       return "Every JVM had small pages.";
     }
     return hasDefaultPages
-        ? "Only the launcher asked for huge pages, so these figures include a flag's gain."
+        ? "No JVM asked for huge pages."
         : "Every JVM had transparent huge pages.";
   }
 
