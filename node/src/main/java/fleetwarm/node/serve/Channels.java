@@ -153,6 +153,7 @@ final class Channels {
   /** The view speaks only for the build of these polls. */
   private void deliverLate(View view, List<Poll> polls) {
     if (view.isComplete()) {
+      history.note(view, context.nowMs());
       Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
       polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
       byChannel.forEach((channel, its) -> channel.submit(view, its, false));

@@ -146,18 +146,33 @@ final class Editions {
     return addSide(new Edition(context, build, Need.allAfter(addsLittle ? earlier : need.after())));
   }
 
+  /**
+   * The same for a follower that is reading a pack. What an edition has before its need is in that
+   * pack, and would only stand before the new entries.
+   */
+  @Nullable Edition beside(Need need) {
+    Edition joined = use(side -> takesNewcomers(side, need) && wastesLittle(side.edition, need));
+    return joined != null ? joined : addSide(new Edition(context, build, need));
+  }
+
   private int recordsAfter(long record, View view) {
     return context.shelf().sequences(build, record, view.end(), COUNTED_RECORDS).size();
   }
 
   private boolean isJoinable(Side side, Need need) {
     Edition edition = side.edition;
-    boolean wastesLittle =
-        edition.from == need.after()
-            || context.nowMs() - side.sinceMs < JOINABLE_MS
-            || edition.bytes() < JOINABLE_BYTES
-            || !edition.state().isWhole();
-    return !edition.hasPack && !side.isSuperseded && edition.meets(need) && wastesLittle;
+    boolean isYoung = context.nowMs() - side.sinceMs < JOINABLE_MS || !edition.state().isWhole();
+    return takesNewcomers(side, need) && (isYoung || wastesLittle(edition, need));
+  }
+
+  private static boolean takesNewcomers(Side side, Need need) {
+    return !side.edition.hasPack && !side.isSuperseded && side.edition.meets(need);
+  }
+
+  /** The size of an edition that is still being written tells nothing. */
+  private static boolean wastesLittle(Edition edition, Need need) {
+    return edition.from == need.after()
+        || (edition.state().isWhole() && edition.bytes() < JOINABLE_BYTES);
   }
 
   private @Nullable Edition use(Predicate<Side> fits) {

@@ -111,7 +111,10 @@ final class Turn {
       Edition pack = editions.current();
       boolean startsOver = (poll.chain() == 0 || reached == 0) && !poll.isBesideAPack();
       boolean packWillDo = startsOver && need.gaps().isEmpty() && pack != null && pack.meets(need);
-      edition = packWillDo ? pack : editions.meeting(need, view);
+      edition =
+          packWillDo
+              ? pack
+              : poll.isBesideAPack() ? editions.beside(need) : editions.meeting(need, view);
     }
     if (edition == null) {
       return false;

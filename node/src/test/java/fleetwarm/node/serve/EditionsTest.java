@@ -125,6 +125,29 @@ class EditionsTest {
   }
 
   @Test
+  void beside_aLargeEditionIsUnfinishedOrYoung_doesNotJoinIt() {
+    Edition backlog = editions.meeting(Need.allAfter(0), view);
+    Need newest = Need.allAfter(view.end() - 1);
+    Edition own = editions.beside(newest);
+    assertThat(own.from).isEqualTo(newest.after());
+
+    while (backlog.extendTo(view, /* isHurried= */ false) == Edition.Progress.MORE) {
+      nowMs++;
+    }
+    assertThat(editions.beside(newest)).isSameAs(own);
+    assertThat(editions.beside(Need.allAfter(view.end() - 2)).from).isEqualTo(view.end() - 2);
+  }
+
+  @Test
+  void beside_aSmallEditionHasItsEntries_sharesIt() {
+    TreeSet<Long> largeOne = new TreeSet<>(Set.of(view.end()));
+    Edition small = editions.beside(new Need(view.end() - 4, largeOne));
+    assertThat(small.extendTo(view, /* isHurried= */ false)).isEqualTo(Edition.Progress.DONE);
+
+    assertThat(editions.beside(new Need(view.end() - 2, largeOne))).isSameAs(small);
+  }
+
+  @Test
   void continuing_twoPacksLater_bringsTheRestOfAnOldPackAndNoMore() {
     Edition old = installAPack();
     long chain = lastChainOf(view.end() - 1);
