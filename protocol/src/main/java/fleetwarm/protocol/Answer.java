@@ -21,6 +21,7 @@ public sealed interface Answer
         Answer.Nearest,
         Answer.Casting,
         Census,
+        Followers,
         Confirmations,
         Answer.Retiring,
         Seating,
@@ -45,6 +46,7 @@ public sealed interface Answer
           case Nearest.KIND -> new Nearest(Hash.read(in), in.string(), Traits.parse(in.string()));
           case Casting.KIND -> Casting.read(in);
           case Census.KIND -> Census.read(in);
+          case Followers.KIND -> Followers.read(in);
           case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
           case Savings.KIND -> Savings.read(in);

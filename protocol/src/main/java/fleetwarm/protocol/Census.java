@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The instances that follow at one node, by build and by the state that their last poll named. Each
- * follows at one node, so the nodes' counts add up.
+ * The instances that follow at one node, by build and by the state that their last poll named. The
+ * nodes' counts add up only if they come from {@link Followers#censuses}.
  */
 public record Census(Member member, List<Group> groups) implements Answer {
   /** Any other state is the reason why an instance is not warm. */

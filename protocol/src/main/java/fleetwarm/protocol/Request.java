@@ -38,6 +38,7 @@ public sealed interface Request {
           case Retire.KIND -> Retire.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
+          case ListFollowers.KIND -> new ListFollowers();
           case ListConfirmations.KIND -> new ListConfirmations(Hash.read(in));
           case Bid.KIND -> Bid.read(in);
           case Members.KIND -> Members.read(in);
@@ -345,6 +346,16 @@ public sealed interface Request {
   /** Answered by {@link Census}, also by a node that is not ready. */
   record TakeCensus() implements Request {
     static final int KIND = 11;
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND);
+    }
+  }
+
+  /** Answered by {@link Followers}, also by a node that is not ready. */
+  record ListFollowers() implements Request {
+    static final int KIND = 15;
 
     @Override
     public void write(ByteWriter out) {

@@ -45,6 +45,7 @@ class DecoderFuzzTest {
             new Request.Nearest(BUILD, Traits.parse("heap\t2 GB\n")),
             new Request.Bid(BUILD, "mix", -7, Stance.RUNNING, 40),
             new Request.TakeCensus(),
+            new Request.ListFollowers(),
             new Request.ListConfirmations(BUILD),
             new Request.Retire(Request.Retire.Step.HOLD, BUILD, 7, 3, -5, List.of(), true),
             new Request.Status(),
@@ -94,6 +95,9 @@ class DecoderFuzzTest {
                         7,
                         new Savings.Figures(true, speed, speed, 1, -2, 3, 4, speed)))),
             new Answer.Nearest(BUILD, "v1", Traits.parse("heap\t2 GB\n")),
+            new Followers(
+                member,
+                List.of(new Followers.Follower(-7, new Followers.State(BUILD, Census.WARM), 3))),
             new Census(member, List.of(new Census.Group(BUILD, Census.WARM, 3))),
             new Answer.Acknowledged(member, 2))) {
       byte[] valid = bytes(answer::write);

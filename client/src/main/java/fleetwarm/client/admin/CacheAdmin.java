@@ -25,6 +25,7 @@ import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Followers;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
@@ -243,21 +244,30 @@ public final class CacheAdmin implements AutoCloseable {
 
   /** Asks these addresses who follows there. Those that do not answer are left out. */
   public List<Census> census(List<Address> asked) throws InterruptedException {
-    return gather(asked, new Request.TakeCensus(), Census.class);
+    List<Address> earlier = new ArrayList<>();
+    List<Followers> lists =
+        gather(asked, new Request.ListFollowers(), Followers.class, earlier::add);
+    List<Census> censuses = Followers.censuses(lists);
+    censuses.addAll(gather(earlier, new Request.TakeCensus(), Census.class, unable -> {}));
+    return censuses;
   }
 
   /** Asks them likewise what each build saves. */
   public List<Savings> savings(List<Address> asked) throws InterruptedException {
-    return gather(asked, new Request.AskSavings(), Savings.class);
+    return gather(asked, new Request.AskSavings(), Savings.class, earlier -> {});
   }
 
-  private <T extends Answer> List<T> gather(List<Address> asked, Request request, Class<T> wanted)
+  /** Tells which nodes are of a release that cannot read the request. */
+  private <T extends Answer> List<T> gather(
+      List<Address> asked, Request request, Class<T> wanted, Consumer<Address> earlier)
       throws InterruptedException {
     Broadcast broadcast = new Broadcast(linksTo(asked), request, Clock.after(timeoutMs));
     List<T> answers = new ArrayList<>();
     for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
       if (wanted.isInstance(call.answer())) {
         answers.add(wanted.cast(call.answer()));
+      } else if (Call.isOfAnEarlierRelease(call.problem())) {
+        earlier.accept(call.link.place.exactly());
       }
     }
     return answers;

@@ -2,11 +2,10 @@ package fleetwarm.node.serve;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.function.BinaryOperator.maxBy;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Followers;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
@@ -27,12 +26,10 @@ final class Attendance {
 
   private static final String READING_SEEDER = "a seeder with a reader's key";
 
-  private record Follower(Hash fingerprint, String state) {}
-
   record Feed(Hash fingerprint, String cohort) {}
 
   private record Sighting(
-      Follower follower, long caller, String cohort, String service, long atMs) {}
+      Followers.State state, long caller, String cohort, String service, long atMs) {}
 
   private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
 
@@ -42,7 +39,7 @@ final class Attendance {
     reply.listIn(
         byConnection,
         new Sighting(
-            new Follower(follow.fingerprint(), state),
+            new Followers.State(follow.fingerprint(), state),
             reply.caller(),
             follow.cohort(),
             reply.scope().service(),
@@ -61,7 +58,7 @@ final class Attendance {
   /** Those that are being followed. */
   List<Feed> feeds(long nowMs) {
     return present(nowMs)
-        .map(each -> new Feed(each.follower().fingerprint(), each.cohort()))
+        .map(each -> new Feed(each.state().fingerprint(), each.cohort()))
         .distinct()
         .toList();
   }
@@ -72,17 +69,15 @@ final class Attendance {
         .filter(each -> !each.service().isEmpty())
         .collect(
             Collectors.toMap(
-                each -> each.follower().fingerprint(), Sighting::service, (one, same) -> one));
+                each -> each.state().fingerprint(), Sighting::service, (one, same) -> one));
   }
 
-  List<Census.Group> groups(long nowMs) {
-    return present(nowMs).collect(groupingBy(Sighting::follower, counting())).entrySet().stream()
+  List<Followers.Follower> followers(long nowMs) {
+    return present(nowMs)
         .map(
-            group ->
-                new Census.Group(
-                    group.getKey().fingerprint(),
-                    group.getKey().state(),
-                    group.getValue().intValue()))
+            each ->
+                new Followers.Follower(
+                    each.caller(), each.state(), Math.max(0, nowMs - each.atMs())))
         .toList();
   }
 }

@@ -16,6 +16,7 @@ import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
+import fleetwarm.protocol.Followers;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Member;
@@ -164,13 +165,15 @@ public final class Service {
             held -> records.pageAfter(page.after(), held, context::nowMs),
             status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
-        List<Census.Group> groups =
-            attendance.groups(context.nowMs()).stream()
-                .filter(group -> reply.scope().admits(group.fingerprint()))
-                .toList();
+        List<Census.Group> groups = Followers.groups(followersFor(reply));
         context
             .replica()
             .withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
+      } else if (request instanceof Request.ListFollowers) {
+        List<Followers.Follower> all = followersFor(reply);
+        context
+            .replica()
+            .withReplica(replica -> reply.answer(new Followers(replica.member(), all)));
       } else if (request instanceof Request.ListConfirmations asked) {
         listConfirmations(asked.fingerprint(), reply);
       } else if (request instanceof Request.Measure measure) {
@@ -267,6 +270,12 @@ public final class Service {
         && !Onlooker.isMarked(fetch.cohort())) {
       usage.touch(fetch.fingerprint(), fetch.cohort());
     }
+  }
+
+  private List<Followers.Follower> followersFor(Reply reply) {
+    return attendance.followers(context.nowMs()).stream()
+        .filter(each -> reply.scope().admits(each.state().fingerprint()))
+        .toList();
   }
 
   /** A quiet follower asks seldom, but uses its build for as long as it is there. */
@@ -555,7 +564,7 @@ public final class Service {
         room.quotas.diskBytes(),
         pacer.bytesPerSecond(),
         fullness(Scope.ALL),
-        attendance.groups(context.nowMs()),
+        Followers.groups(attendance.followers(context.nowMs())),
         attendance.services(),
         measurements.savings(Scope.ALL),
         context.shelf().builds().stream().map(this::sizeOf).toList());

@@ -2,6 +2,7 @@ package fleetwarm.node.cli;
 
 import static fleetwarm.node.TestInstance.BUILD;
 import static fleetwarm.node.TestInstance.OTHER_BUILD;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -9,10 +10,19 @@ import com.google.gson.JsonParser;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Receiver;
 import fleetwarm.node.LocalCluster;
+import fleetwarm.node.Wire;
+import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Outgoing;
 import fleetwarm.protocol.Received;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
 import fleetwarm.protocol.Traits;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +77,37 @@ class WarmthTest {
     JsonObject json = JsonParser.parseString(status("--json")).getAsJsonObject();
     assertThat(json.getAsJsonArray("running").toString())
         .contains("\"warm\":2", "{\"reason\":\"waiting for classes\",\"instances\":2}");
+  }
+
+  @Test
+  void status_instanceHasPolledAtEveryNode_countsItOnceInItsLastState() throws Exception {
+    seed(BUILD, "v1", "");
+    Sealer instance = new Sealer(cluster.key);
+    try (Socket first = pollAt(0, instance, "starting")) {
+      awaitStatus("0 of 1 instances are warm\n      1  starting\n");
+      try (Socket second = pollAt(1, instance, Census.WARM);
+          Socket third = pollAt(2, instance, Census.WARM)) {
+        for (Socket each : List.of(first, second, third)) {
+          assertThat(each.getInputStream().read()).isEqualTo('H');
+        }
+        awaitStatus("1 of 1 instances are warm\n");
+        for (int member = 0; member < 3; member++) {
+          Answer own = Wire.ask(cluster.address(member), cluster.key, new Request.TakeCensus());
+          assertThat(((Census) own).groups()).as("node %s still lists it", member).hasSize(1);
+        }
+      }
+    }
+  }
+
+  /** The node lists the instance for as long as the connection is open. */
+  private Socket pollAt(int member, Sealer instance, String state) throws IOException {
+    Request poll = new Request.Follow(BUILD, "", Cursor.START, 0, state);
+    byte[] body = new Outgoing(instance, 0, poll).body();
+    Socket socket = Wire.connect(cluster.address(member));
+    String head = Wire.head(Request.PATH, body.length).replace("close", "keep-alive");
+    socket.getOutputStream().write(head.getBytes(ISO_8859_1));
+    socket.getOutputStream().write(body);
+    return socket;
   }
 
   @Test
