@@ -1,13 +1,13 @@
-# For each report, a measured instance with --counter starts a second JVM whatever room is left, and so passes its memory limit (open)
+# The JVM that read `--counter` got the service killed
 
 **Found by** a model tester, at 160ad050.
 
-**B1, B9. Crash.** A warm instance that does not seed is killed in a pod that leaves plain `java` 30 to 39 MiB. The known issues allow it 6 to 21.
+**How it showed.** In a real control group of 264 MiB, plain `java` took 225 MiB, and a measured instance 242. With `--counter` the kernel killed that instance after 7 s.
 
-**Trigger.** `--counter`, which the manual advises for `savings`, and a measured build. That begins by itself at 100 instances, so a smaller trial passes.
+**Cause.** Each report started a child JVM in the service's group, and a seeder with `--requests` kept one running. That kept the JDK's HTTP and TLS out of the service, for which they read settings once.
 
-**Cause.** `WorkCount.requests` starts a child JVM in the service's group for each report, from 5 s on. It does not ask `MemoryLimit` for room. The kernel then kills the largest process, which is the service. `docs/savings.md` names the child's size, but no risk.
+**Fix.** The child is gone. `client/Page` reads the page through the agent's own sockets, one line at a time, and `Sample` parses a line without regular expressions or the JDK's parser of doubles. Asking for room before each child would have left tight pods unmeasured, and would not have helped under a limit that cannot be seen.
 
-**Seen.** 3 of 3; the control, without `--counter`, 0 of 3. In a real group of 264 MiB, plain `java` took 225, the control 242, and the instance with `--counter` was killed after 7 s.
+**Test.** `faults/seeding/counter-outgrows-the-container` and `RequestCounterTest`. `faults/agent/agent-threads-start-jdk-classes` now also has a seeder that reads a page.
 
-**Test.** `faults/seeding/counter-outgrows-the-container`, an expected failure.
+**Cost.** A counter with `https` can no longer be read, since TLS would start the service's security providers. The service starts all the same, and its log says so.

@@ -25,6 +25,10 @@ seed Builder "$here/Builder.java" 20
 census "a seeder of javac"
 seed -XX:-UseAES -XX:-UseSHA Builder "$here/Builder.java" 1
 census "a seeder whose VM has no routines for cryptography"
+named="--name counted --requests 1 --counter http://localhost:$port/metrics#fleetwarm_node_full{what=\"node\"}"
+seed Builder "$here/Builder.java" 5
+census "a seeder that reads a page for its --counter"
+named=''
 try_to_seed -Xbatch Builder "$here/Builder.java" 1
 grep -q 'not seeding' seeder.out || broken "it seeded under -Xbatch"
 census "a seeder that tells await that it cannot seed"

@@ -44,7 +44,7 @@ final class Measuring {
   }
 
   private Reporter start() {
-    WorkCount work = new WorkCount(options.evidence.counterCommand(instance.java()));
+    WorkCount work = new WorkCount(options.evidence.counter());
     Reporter made = new Reporter(options.configFor(build), work, instance.startNs, instance.log);
     reporter = made;
     try {

@@ -74,7 +74,6 @@ final class Work implements Monitor.Source {
         !options.cache.name().isEmpty() && options.evidence.source().isEmpty(),
         division,
         new ProfileStore(options.configFor(build)),
-        instance.java(),
         instance.log,
         standing);
   }

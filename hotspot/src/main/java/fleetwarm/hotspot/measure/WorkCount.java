@@ -2,12 +2,10 @@ package fleetwarm.hotspot.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.hotspot.wire.Child;
-import fleetwarm.sharing.cli.CannotSeed;
+import fleetwarm.sharing.cli.RequestCounter;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 
 /**
  * How much work the service has done: its own count of requests, or else the bytes that it has
@@ -16,10 +14,10 @@ import java.util.List;
 public final class WorkCount {
   private static final String WRITTEN = "wchar: ";
 
-  private final List<String> counter;
+  private final String counter;
 
-  /** Takes the command that prints the count of requests, which may be empty. */
-  public WorkCount(List<String> counter) {
+  /** Takes the text of {@code --counter}, which may be empty. */
+  public WorkCount(String counter) {
     this.counter = counter;
   }
 
@@ -28,15 +26,7 @@ public final class WorkCount {
   }
 
   long read() throws IOException {
-    try {
-      return Long.parseLong(isOfRequests() ? requests() : bytesWritten());
-    } catch (NumberFormatException e) {
-      throw new IOException("--counter gives no count", e);
-    }
-  }
-
-  private String requests() throws IOException {
-    return Child.beside(counter, CannotSeed.VARIABLES).awaitLine();
+    return isOfRequests() ? new RequestCounter(counter).count() : Long.parseLong(bytesWritten());
   }
 
   private static String bytesWritten() throws IOException {

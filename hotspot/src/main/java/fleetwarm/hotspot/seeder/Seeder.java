@@ -36,7 +36,6 @@ public final class Seeder implements Role, Observer<World> {
    * How a seeder is set up.
    *
    * @param awaitsOperator whether it has a name, and no evidence but the operator's word
-   * @param java a command that runs a class of ours, but for its name
    */
   public record Setup(
       List<String> publicPatterns,
@@ -45,7 +44,6 @@ public final class Seeder implements Role, Observer<World> {
       boolean awaitsOperator,
       Division division,
       ProfileStore profileStore,
-      List<String> java,
       PrintStream log,
       Standing standing) {}
 
@@ -94,7 +92,7 @@ public final class Seeder implements Role, Observer<World> {
     thread = new Thread(reader, "fleetwarm-reader");
     thread.setDaemon(true);
     thread.start();
-    witness = new Witness(setup.evidence, setup.java, sharing, standing);
+    witness = new Witness(setup.evidence, setup.log, sharing, standing);
     children = new ChildJvms(/* countsOtherGroups= */ setup.evidence.isBatch());
   }
 

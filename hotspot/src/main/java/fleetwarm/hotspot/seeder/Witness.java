@@ -6,38 +6,43 @@ import fleetwarm.protocol.Run.State;
 import fleetwarm.sharing.Sharing;
 import fleetwarm.sharing.cli.CannotSeed;
 import fleetwarm.sharing.cli.Evidence;
+import fleetwarm.sharing.cli.RequestCounter;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.PrintStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hears who vouches for a running seeder's traffic: the operator, or a child process that ends with
- * 0. That is the command of {@code --while}, or the one that counts requests.
+ * Hears who vouches for a running seeder's traffic: the operator, the service's count of requests,
+ * or the command of {@code --while} as it ends with 0.
  */
 final class Witness {
   private final Evidence evidence;
   private final Sharing<?> sharing;
   private final Standing standing;
   private @Nullable Child child;
+  private @Nullable CountWatch count;
   private String heard = "";
 
-  /** Starts the child. {@code java} is a command that runs a class of ours, but for its name. */
-  Witness(Evidence evidence, List<String> java, Sharing<?> sharing, Standing standing) {
+  /** Starts the command, or begins to read the count. */
+  Witness(Evidence evidence, PrintStream log, Sharing<?> sharing, Standing standing) {
     this.standing = standing;
     this.evidence = evidence;
     this.sharing = sharing;
-    List<String> command = new ArrayList<>();
-    if (evidence.requests() > 0) {
-      command.addAll(evidence.counterCommand(java));
-      command.add("" + evidence.requests());
-    } else if (!evidence.command().isEmpty()) {
-      command.addAll(evidence.shell());
-    }
     try {
-      child = command.isEmpty() ? null : Child.beside(command, CannotSeed.VARIABLES);
+      if (evidence.requests() > 0) {
+        count = new CountWatch(new RequestCounter(evidence.counter()), evidence.requests(), log);
+        count.start();
+      } else if (!evidence.command().isEmpty()) {
+        child = Child.beside(evidence.shell(), CannotSeed.VARIABLES);
+      }
     } catch (IOException e) {
-      fail("did not start: " + e.getMessage());
+      if (evidence.requests() > 0) {
+        // The message may quote the option, which is not for the cache's readers.
+        log.println("fleetwarm: --counter is wrong: " + e.getMessage());
+        standing.reach(State.FAILED, "its --counter is wrong, as its standard error tells");
+      } else {
+        fail("did not start: " + e.getMessage());
+      }
     }
   }
 
@@ -48,8 +53,9 @@ final class Witness {
       child = null;
     }
     if (heard.isEmpty()) {
-      if (status == 0 || sharing.isVouchedFor()) {
-        heard = status == 0 ? evidence.source() : Evidence.OPERATOR;
+      boolean isMet = status == 0 || (count != null && count.isReached());
+      if (isMet || sharing.isVouchedFor()) {
+        heard = isMet ? evidence.source() : Evidence.OPERATOR;
         standing.reach(State.SAVING, heard);
       } else if (status == Child.UNKNOWN) {
         fail("ended with an unknown status, as by a signal");
@@ -60,17 +66,20 @@ final class Witness {
     return heard;
   }
 
-  /** Whether the child has yet to say its word. */
+  /** Whether the command or the count has yet to say its word. */
   boolean isUndecided() {
-    return listen().isEmpty() && child != null;
+    return listen().isEmpty() && (child != null || count != null);
   }
 
   private void fail(String how) {
-    String who = evidence.requests() > 0 ? "the reader of its --counter " : "its --while command ";
-    standing.reach(State.FAILED, who + how);
+    standing.reach(State.FAILED, "its --while command " + how);
   }
 
   void close() {
+    if (count != null) {
+      count.close();
+      count = null;
+    }
     if (child != null) {
       child.stop();
       child = null;

@@ -70,7 +70,6 @@ public final class Races {
                 /* awaitsOperator= */ false,
                 new Division("", /* divides= */ false),
                 new ProfileStore(noNodes),
-                List.of(),
                 System.err,
                 new Standing(
                     (state, why) -> {

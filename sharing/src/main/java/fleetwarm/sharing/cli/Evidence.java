@@ -1,7 +1,6 @@
 package fleetwarm.sharing.cli;
 
 import fleetwarm.protocol.Run;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The options that say who vouches for a seeder's traffic, and which program is the service. */
@@ -93,7 +92,8 @@ public final class Evidence {
     } else if (!counter.isEmpty()
         && !counter.startsWith("http://")
         && !counter.startsWith("https://")) {
-      throw new UsageException("--counter needs a URL that starts with http:// or https://");
+      // With https the service starts all the same, and is told later that it cannot be read.
+      throw new UsageException("--counter needs a URL that starts with http://");
     }
   }
 
@@ -115,20 +115,9 @@ public final class Evidence {
     return requests;
   }
 
-  /**
-   * What runs the {@link RequestCounter}, or nothing without {@code --counter}.
-   *
-   * @param java a command that runs a class of ours, but for its name
-   */
-  public List<String> counterCommand(List<String> java) {
-    List<String> words = new ArrayList<>();
-    if (!counter.isEmpty()) {
-      words.addAll(java);
-      // Its standard output is for its one number alone.
-      words.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
-      words.addAll(List.of(RequestCounter.class.getName(), counter));
-    }
-    return words;
+  /** What a {@link RequestCounter} takes, or the empty string without {@code --counter}. */
+  public String counter() {
+    return counter;
   }
 
   public boolean isBatch() {

@@ -11,7 +11,7 @@ import java.net.Socket;
 import org.junit.jupiter.api.Test;
 
 class RequestCounterTest {
-  private static final String URL = "http://127.0.0.1:1/metrics";
+  private static final String OK = "HTTP/1.0 200 OK\r\n\r\n";
   private static final String PAGE =
       """
       # TYPE requests_total counter
@@ -22,52 +22,63 @@ class RequestCounterTest {
       """;
 
   @Test
-  void countIn_metric_sumsTheSamplesWithAllItsLabels() throws Exception {
-    assertThat(count("#requests_total", PAGE)).isEqualTo(1_547);
-    assertThat(count("#requests_total{uri=\"/orders/{id}\",status=\"200\"}", PAGE))
+  void count_metric_sumsTheSamplesWithAllItsLabels() throws Exception {
+    assertThat(count("#requests_total", OK + PAGE)).isEqualTo(1_547);
+    assertThat(count("#requests_total{uri=\"/orders/{id}\",status=\"200\"}", OK + PAGE))
         .isEqualTo(1_500);
-    assertThat(count("", " 12\n")).isEqualTo(12);
+    assertThat(count("", OK + " 12\n")).isEqualTo(12);
   }
 
   @Test
-  void countIn_otherPageOrBadMetric_givesNoCount() {
-    assertThatThrownBy(() -> count("#requests", PAGE)).hasMessageContaining("no such metric");
-    assertThatThrownBy(() -> count("", "404 not found")).isInstanceOf(NumberFormatException.class);
-    assertThatThrownBy(() -> count("#requests{uri=/a}", PAGE)).hasMessageContaining("after the #");
+  void count_blanksAndOddNumbers_areRead() throws Exception {
+    String page = "m { a = \"1\", b=\"é\" }\t1.2345678E7\nm{b=\"é\"} NaN\nm{b=\"é\"} +20e-1\nm 5";
+    assertThat(count("#m{b=\"é\"}", OK + page)).isEqualTo(12_345_680);
   }
 
   @Test
-  void main_inputEndsAmidAnEndlessPage_ends() throws Exception {
+  void count_otherPageOrBadMetric_givesNoCount() {
+    assertThatThrownBy(() -> count("#requests", OK + PAGE)).hasMessageContaining("no such metric");
+    assertThatThrownBy(() -> count("", OK + "404 not found")).hasMessageContaining("a number");
+    assertThatThrownBy(() -> count("", "HTTP/1.1 503 Busy\r\n\r\n7")).hasMessageContaining("503");
+    assertThatThrownBy(() -> count("#requests{uri=/a}")).hasMessageContaining("after the #");
+    assertThatThrownBy(() -> count("#requests{uri=\"/a")).hasMessageContaining("after the #");
+    assertThatThrownBy(() -> count("/a\r\nX: y")).hasMessageContaining("control character");
+    assertThatThrownBy(() -> new RequestCounter("https://127.0.0.1:1/"))
+        .hasMessageContaining("http://");
+  }
+
+  @Test
+  void count_chunksLengthOrRedirect_readsTheWholePage() throws Exception {
+    String chunks = "HTTP/1.1 200\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n4\r\n1\r\n2\r\n";
+    assertThat(count("", chunks + "0\r\n\r\n")).isEqualTo(42);
+    String moved = "HTTP/1.1 302 Found\r\nlocation: /metrics/\r\n\r\n";
+    String head = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
+    assertThat(count("", moved, head + "42")).isEqualTo(42);
+    assertThatThrownBy(() -> count("", chunks)).hasMessageContaining("middle of an answer");
+    assertThatThrownBy(() -> count("", head + "4")).hasMessageContaining("middle of an answer");
+  }
+
+  @Test
+  void count_endlessLine_isNotKept() {
+    assertThatThrownBy(() -> count("", OK + " ".repeat(70_000))).hasMessageContaining("64 KiB");
+  }
+
+  /** A server gives each of the answers to one request. */
+  private static long count(String suffix, String... answers) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-      server.setSoTimeout(120_000);
-      Process child =
-          new ProcessBuilder(
-                  System.getProperty("java.home") + "/bin/java",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  RequestCounter.class.getName(),
-                  "http://127.0.0.1:" + server.getLocalPort())
-              .start();
-      try (Socket page = server.accept()) {
-        page.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n".getBytes(UTF_8));
-        child.getOutputStream().close();
-        assertThatThrownBy(() -> trickle(page)).isInstanceOf(IOException.class);
-        assertThat(child.waitFor()).isEqualTo(1);
-      } finally {
-        child.destroyForcibly();
+      new Thread(() -> serve(server, answers)).start();
+      return new RequestCounter("http://127.0.0.1:" + server.getLocalPort() + suffix).count();
+    }
+  }
+
+  private static void serve(ServerSocket server, String[] answers) {
+    for (String answer : answers) {
+      try (Socket caller = server.accept()) {
+        var unused = caller.getInputStream().read(new byte[4096]);
+        caller.getOutputStream().write(answer.getBytes(UTF_8));
+      } catch (IOException testIsOver) {
+        return;
       }
     }
-  }
-
-  /** For a minute, or until nobody reads. */
-  private static void trickle(Socket page) throws Exception {
-    for (int i = 0; i < 3_000; i++) {
-      page.getOutputStream().write(' ');
-      Thread.sleep(20);
-    }
-  }
-
-  private static double count(String fragment, String page) throws Exception {
-    return new RequestCounter(URL + fragment).countIn(page);
   }
 }
