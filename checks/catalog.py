@@ -8,6 +8,7 @@ from checks.job import Job
 from checks.schedule import CORES_FOR_DEADLINES
 
 MAVEN_LIMIT_S = 5400
+BY_HAND_LIMIT_S = 3600
 
 
 def cases(launcher: Path) -> list[Job]:
@@ -26,6 +27,8 @@ def cases(launcher: Path) -> list[Job]:
             is_enforced=case.name not in timed,
             is_open=(case / "OPEN.md").exists(),
             is_alone=case.parent.name == "deadlines",
+            is_by_hand=(case / "BY_HAND").exists(),
+            limit_s=BY_HAND_LIMIT_S if (case / "BY_HAND").exists() else Job.limit_s,
         )
         for case in (script.parent for script in sorted(faults.glob("*/*/run.sh")))
         if case.parent.name != "lib"
@@ -92,8 +95,8 @@ def suites() -> list[Job]:
 
 
 def select(jobs: list[Job], names: list[str]) -> list[Job]:
-    """The jobs that have one of these names or areas, or all if there are none."""
+    """The jobs that have one of these names or areas, or all if there are none. One that is run by hand needs its name."""
     areas = sorted({job.area for job in jobs})
     for name in set(names) - set(areas) - {job.name for job in jobs}:
         raise LookupError(f"there is no check named {name}. The areas are {', '.join(areas)}.")
-    return [job for job in jobs if not names or job.name in names or job.area in names]
+    return [job for job in jobs if job.name in names or (not job.is_by_hand and (not names or job.area in names))]

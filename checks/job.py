@@ -37,6 +37,8 @@ class Job:
     is_open: bool = False
     # It judges by the clock, and so runs last, with no other job on its cores.
     is_alone: bool = False
+    # It takes too long for every run, so it runs only when it is named.
+    is_by_hand: bool = False
     process: subprocess.Popen[bytes] | None = None
 
     def run(self, logs: Path, own_cores: set[int]) -> Outcome:

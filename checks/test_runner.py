@@ -110,6 +110,11 @@ class RunnerTest(unittest.TestCase):
         self.assertEqual(catalog.select(jobs, []), jobs)
         self.assertRaisesRegex(LookupError, "no check named disc", catalog.select, jobs, ["disc"])
 
+    def test_select_takes_a_job_that_is_run_by_hand_only_by_its_name(self):
+        jobs = [Job("disk", "a", []), Job("disk", "long", [], is_by_hand=True)]
+        self.assertEqual([catalog.select(jobs, names) for names in ([], ["disk"])], [jobs[:1], jobs[:1]])
+        self.assertEqual(catalog.select(jobs, ["long"]), jobs[1:])
+
     def test_names_are_unique(self):
         names = [job.name for job in catalog.suites() + catalog.cases(Path("fleetwarm"))]
         self.assertCountEqual(names, set(names))
