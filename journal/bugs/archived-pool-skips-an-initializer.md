@@ -1,13 +1,13 @@
-# A seeder with an archive of classes claims nothing of a plugin's indirect supertype: shared code reads 0 from an interface that is not initialized (open)
+# With an archive, shared code read a field of an interface that was not initialized
 
 **Found by** a model tester, at 160ad050.
 
-**Promises:** B1, B3, J5, J56, J57. **Severity:** wrong answer, silent.
+**Showed as.** A plugin priced at 150 for 175, in 13 of 13 starts on both JDKs. Only the seeder needed the archive or AOT cache.
 
-**Trigger.** The seeder has `-XX:SharedArchiveFile` or `-XX:AOTCache`. A plugin names an indirect supertype from another loader, as in `Pricing.SURCHARGE`, and the instance has not read that field yet. Shared code reads 0 or null, and the interface's initializer never runs. The instance needs no archive.
+**Cause.** An archive keeps a pool's entries for all supertypes resolved, so the plugin's loader is never asked for such a name. C2 takes the class from the pool. Capture asked only the loader, found nothing, and took the instruction for a trap that needs no claim.
 
-**Cause.** The JDK archives a pool's entries for all supertypes as resolved, so the plugin's loader is never asked for that name. C2 takes the class from the pool. `capture/Resolution.type` looks it up by `loader.bound(name)`, gets nothing, and treats the instruction as a trap. So `Instructions.claim` makes no `Initialized`, `Visible`, `Exported` or member claim.
+**Fix.** `capture/Resolution` looks where C2 looks: in the pool first. If the loader has not given that class, or its module does not export it, the entry claims that the instance's pool has resolved the same instruction to the same class. All the usual claims on the member follow. A handler with such a class refuses the entry.
 
-**Seen:** wrong in 13 of 13 starts, on JDK 25 and 21. Controls without an archive: 0 of 10.
+**Cost.** An instance without the seeder's archive takes such an entry only once it has resolved that name itself. [The numbers](../unclaimed-facts.md#what-it-costs).
 
-**Test.** `faults/claims/archived-pool-skips-an-initializer`, an expected failure.
+**Test.** `faults/claims/archived-pool-skips-an-initializer`, which now also demands shared code with the archive.

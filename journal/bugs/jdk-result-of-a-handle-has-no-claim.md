@@ -1,13 +1,13 @@
-# Shared code trusts the shape of a JDK class that a handle returns, with no claim: a wrong instanceof if an agent's option adds an interface to it (open)
+# A class of the JDK's that a handle returns had no claim
 
 **Found by** a model tester, at 160ad050.
 
-**Promises:** B1, B3, J5. **Severity:** wrong answer. Plain `java` is right, cold or hot, as its compiler sees the real class. The trigger is rare.
+**Showed as.** A wrong `instanceof`, in an instance whose agent gave `Period` one more interface by an option.
 
-**Trigger.** An agent's option, which the fingerprint ignores, decides whether a JDK class gets one more interface. Code calls a JDK method through a `--public` handle, does not inline it, and tests the result with `instanceof`. No instruction names the result's final class. Shared code keeps the seeder's `false`. A direct call is rightly refused.
+**Cause.** `capture/Bets` took the JDK's classes to be the same everywhere. It left out their shapes, their methods' descriptors and their fields' types. `capture/Resolution` left out their exports and nests.
 
-**Cause.** `capture/Bets.claimClasses` skips trusted classes of the JDK, and the descriptors of the JDK's methods. So `handle-result-class-has-no-claim` is still open for those, although agents change their shapes. `claimFieldTypes` has the same exception.
+**Fix.** All five exceptions are gone.
 
-**Seen:** 4 of 4, on JDK 25 and 21. The control, with the seeder's option: 0 of 4.
+**Cost.** [The numbers](../unclaimed-facts.md#what-it-costs).
 
-**Test.** `faults/claims/jdk-result-of-a-handle-has-no-claim`, an expected failure.
+**Test.** `faults/claims/jdk-result-of-a-handle-has-no-claim`.

@@ -1,13 +1,13 @@
-# If the seeder's agent has woven a method that has an intrinsic, shared code skips what was woven into it (open)
+# Shared code skipped what an agent had woven into an intrinsic's method
 
 **Found by** a model tester, at 160ad050.
 
-**Promises:** B1, J1. **Severity:** wrong answer. Plain `java` shows it too, but only once it is hot. The known issues do not list it.
+**Showed as.** `shard -2` for `shard 0` from a caller's third call, with `Math.abs` woven in the seeder and the instance alike. Plain `java` does that only once it is hot.
 
-**Trigger.** An agent weaves a JDK method that has an intrinsic, here `Math.abs`, in the seeder and the instance alike. From its third call, the caller's shared code skips what was woven in, and prints `shard -2` for `shard 0`.
+**Cause.** A redefined method keeps its intrinsic. The entry claimed the seeder's woven bytecode, which the instance had too. But the intrinsic stands for the JDK's own bytecode. That claim also published a digest of a woven method, which may hold a setting.
 
-**Cause.** A redefined method keeps its intrinsic. `capture/Bets.claimIntrinsic` claims the woven bytecode, which the instance has too, and never asks whether the method is still the JDK's own. `capture/Builders.skippedIn` asks that only for builders and `String`.
+**Fix.** A hook, `record/Intrinsics`, notes each call that C2 really replaces. `capture/Skipped` compares the method with the JDK's file. If they differ, C2 does without that intrinsic from then on, and compiles again. So only the JDK's own bytecode is ever claimed for an intrinsic, and the woven method is judged like any other.
 
-**Seen:** 4 of 4, on JDK 25 and 21. The control, a woven method with no intrinsic: 0 of 4.
+**Cost.** One more compile for the callers that C2 had before, and the intrinsic's speed where its method is woven. [The numbers](../unclaimed-facts.md#what-it-costs).
 
-**Test.** `faults/claims/woven-intrinsic-skips-its-advice`, an expected failure.
+**Test.** `faults/claims/woven-intrinsic-skips-its-advice`, which now also demands shared code for the caller.

@@ -9,7 +9,6 @@ import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.Compilation;
-import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -39,20 +38,15 @@ final class Bets {
     Bets bets = new Bets(compilation, naming);
     bets.claimClasses();
     bets.claimDependencies();
-    List<VmMethod> replaced = new ArrayList<>();
     for (VmMethod method : compilation.methods()) {
-      if (method.hasIntrinsic() && bets.claimIntrinsic(method, constants)) {
-        replaced.add(method);
+      if (method.hasIntrinsic()) {
+        bets.claimIntrinsic(method, constants);
       }
     }
-    for (VmMethod method : Builders.skippedIn(compilation, naming.vm)) {
-      naming.claimBytecode(method, method.bytecode());
-      replaced.add(method);
-    }
-    return replaced;
+    return new Skipped(compilation, naming).claim();
   }
 
-  private boolean claimIntrinsic(VmMethod method, Constants constants) throws Refusal {
+  private void claimIntrinsic(VmMethod method, Constants constants) throws Refusal {
     Class<?> holder = method.holder.mirror();
     String name = method.name();
     if (holder.getName().startsWith("jdk.jfr.")
@@ -65,15 +59,6 @@ final class Bets {
     } else if (holder == Raw.UNSAFE.getClass() && name.contains("Reference")) {
       claimFieldTypes();
     }
-    // A lambda form counts as an intrinsic only for being inlined. A native method counts, as an
-    // agent can give it a body.
-    if (!VmClass.isLinked(holder)
-        || (holder.getPackageName().equals("java.lang.invoke")
-            && holder != Jdk.type("java.lang.invoke.MethodHandleImpl"))) {
-      return false;
-    }
-    naming.claimBytecode(method, method.bytecode());
-    return true;
   }
 
   /** C2 leaves out the check for initialization if the class is a constant. */
@@ -89,7 +74,8 @@ final class Bets {
    * C2 may trust the supertypes of any class that it has made a type of, with no instruction that
    * names it. So each is claimed, and so is what the descriptors of the methods mean. No descriptor
    * can name a hidden class or one of ours: C2 relies on those only as a constant's class, behind a
-   * check or by a bet, and each of these claims it.
+   * check or by a bet, and each of these claims it. The same goes for a well-known class that no
+   * descriptor names. Agents change the JDK's classes too, so those count like any other.
    */
   private void claimClasses() throws Refusal {
     Class<?> holder = compilation.method().holder.mirror();
@@ -98,26 +84,19 @@ final class Bets {
     }
     for (Compilation.Seen seen : compilation.classes()) {
       Class<?> type = seen.type();
-      if (naming.isTrusted(type)
-          && !Origins.isOfTheJdk(type)
-          && !type.isHidden()
-          && !OwnCode.has(type)) {
+      if (naming.isTrusted(type) && !seen.wellKnown() && !type.isHidden() && !OwnCode.has(type)) {
         naming.of(type);
       }
     }
     for (VmMethod method : compilation.methods()) {
-      if (!Origins.isOfTheJdk(method.holder.mirror())) {
-        resolution.types(method.descriptor(), method.holder.loader());
-      }
+      resolution.types(method.descriptor(), method.holder.loader());
     }
   }
 
   /** At a constant offset C2 finds the field, and trusts its type. No instruction names that. */
   private void claimFieldTypes() throws Refusal {
     for (Class<?> named : List.copyOf(naming.named())) {
-      for (Class<?> type = named;
-          type != null && !Origins.isOfTheJdk(type);
-          type = type.getSuperclass()) {
+      for (Class<?> type = named; type != null; type = type.getSuperclass()) {
         VmClass holder = naming.vm.classOf(type);
         for (VmField field : holder.fields()) {
           resolution.types(field.descriptor(), holder.loader());

@@ -118,11 +118,11 @@ final class Instructions {
       naming.initialized(method.holder.mirror());
     }
     resolution.types(method.descriptor(), method.holder.loader());
-    for (String caught : code.caught()) {
-      if (MAPPING_FAULTS.contains(caught) && compilation.hasUnsafeAccess()) {
+    for (Bytecode.Caught caught : code.caught()) {
+      if (MAPPING_FAULTS.contains(caught.name()) && compilation.hasUnsafeAccess()) {
         throw new Refusal(Reason.INTRINSIC, "a fault in a mapped file would escape its handler");
       }
-      resolution.type(caught, method.holder, true);
+      resolution.type(caught, method.holder);
     }
     for (VmSite site : code.sites()) {
       if (parsed.instructions().get(site.bci)) {
@@ -139,7 +139,7 @@ final class Instructions {
       resolution.types(site.descriptor(), method.holder.loader());
       claimHandleCall(site, name);
     } else {
-      Class<?> type = resolution.type(site.className(), method.holder, true);
+      Class<?> type = resolution.type(site, method.holder, name);
       if (type != null && site.opcode == Bytecode.NEW) {
         naming.initialized(type);
       } else if (type != null && (site.isCall() || site.isFieldAccess())) {

@@ -16,6 +16,7 @@ import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Bytecode;
+import fleetwarm.hotspot.vm.ClassNames;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmAdapters;
@@ -38,6 +39,7 @@ final class Naming {
   private final LongMap<VmMethod> withBytecode = new LongMap<>();
   private final LongMap<Name> paths = new LongMap<>();
   private final LongMap<Compilation.Seen> seen = new LongMap<>();
+  private final Map<String, List<Class<?>>> namesakes = new HashMap<>();
   private final LongMap<VmClass> trusted = new LongMap<>();
   private final List<Class<?>> named = new ArrayList<>();
   private final Map<String, VmLoader> loaders = new HashMap<>();
@@ -47,6 +49,9 @@ final class Naming {
     this.origins = origins;
     for (Compilation.Seen type : compilation.classes()) {
       seen.put(VmClass.addressOf(type.type()), type);
+      String name = ClassNames.of(type.type());
+      namesakes.putIfAbsent(name, new ArrayList<>(1));
+      namesakes.get(name).add(type.type());
       if (type.typed()) {
         trust(vm.classOf(type.type()));
       }
@@ -74,6 +79,11 @@ final class Naming {
   @Nullable Class<?> seenAt(long klass) {
     Compilation.Seen known = seen.get(klass);
     return known == null ? null : known.type();
+  }
+
+  /** The classes with an internal name that C2 looked at, of whatever loader. */
+  List<Class<?>> seenAs(String name) {
+    return namesakes.getOrDefault(name.replace('/', '.'), List.of());
   }
 
   /**

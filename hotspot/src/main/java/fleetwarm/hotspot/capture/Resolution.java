@@ -7,7 +7,9 @@ import fleetwarm.hotspot.claims.Visible;
 import fleetwarm.hotspot.names.AtSite;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.vm.Bytecode;
+import fleetwarm.hotspot.vm.Bytecode.Caught;
 import fleetwarm.hotspot.vm.Descriptors;
+import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
@@ -21,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Claims that names in a class file stand for the same classes in an instance, and that resolving
  * them would succeed there: loaders give them, modules export them, nests admit them, and two
- * loaders agree on them. A class that C2 never looked at needs no claim, as it took that one for
- * not loaded. Nor does one in a descriptor that it has not {@linkplain Naming#isTrusted trusted}.
+ * loaders agree on them.
+ *
+ * <p>It looks for a class where C2 does: in the pool, and then in what the VM has noted of the
+ * loader. Only C2's own record can show that a name needs no claim. See journal/unclaimed-facts.md.
  */
 final class Resolution {
   private final Naming naming;
@@ -31,29 +35,29 @@ final class Resolution {
     this.naming = naming;
   }
 
-  /**
-   * Claims the class that an internal name stands for, or its elements' class, and returns it.
-   *
-   * @param asks whether running the code would ask the loader for it, and check the access
-   */
-  @Nullable Class<?> type(String name, VmClass user, boolean asks) throws Refusal {
-    if (name.startsWith("[")) {
-      if (name.endsWith(";")) {
-        type(name.substring(name.indexOf('L') + 1, name.length() - 1), user, asks);
-      }
+  /** Claims the class that an instruction names, or its elements' class. Null for an array. */
+  @Nullable Class<?> type(VmSite site, VmClass user, Name method) throws Refusal {
+    String name = site.className();
+    List<String> names = name.startsWith("[") ? Descriptors.namesIn(name) : List.of(name);
+    if (name.isEmpty() || names.isEmpty()) {
       return null;
     }
-    if (name.isEmpty() || (user.mirror().isHidden() && user.isCalled(name))) {
-      return name.isEmpty() ? null : user.mirror();
+    Class<?> pooled = site.resolvedClass();
+    Class<?> type = pooled;
+    if (pooled != null && mayComeFromAnArchive(names.getFirst(), pooled, user)) {
+      naming.reach(new AtSite(AtSite.Linkage.CLASS, method, site.bci), pooled);
+    } else {
+      type = asked(names.getFirst(), user);
     }
-    Class<?> type = type(name, user.loader(), asks);
-    if (type != null
-        && asks
-        && needsExport(type, user.mirror())
-        && Exported.isExported(type, user.mirror())) {
-      naming.claim(new Exported(naming.of(type), naming.of(user.mirror())));
+    return name.startsWith("[") ? null : type;
+  }
+
+  /** The same for a handler. */
+  void type(Caught caught, VmClass user) throws Refusal {
+    if (caught.resolved() != null && mayComeFromAnArchive(caught.name(), caught.resolved(), user)) {
+      throw new Refusal(Reason.UNTRACED, "it catches a class that only an archive has resolved");
     }
-    return type;
+    asked(caught.name(), user);
   }
 
   /** Claims the classes of a descriptor, which C2 trusts values to have. */
@@ -74,7 +78,7 @@ final class Resolution {
       end = 1 + (descriptor.charAt(end) == 'L' ? descriptor.indexOf(';', end) : end);
     }
     for (String name : Descriptors.namesIn(descriptor.substring(0, end))) {
-      if (type(name, method.holder.loader(), false) == null) {
+      if (naming.seenAt(method.holder.loader().bound(name)) == null) {
         throw new Refusal(Reason.UNTRACED, "the class of a parameter is missing");
       }
     }
@@ -89,7 +93,7 @@ final class Resolution {
     VmClass declarer = declarerOf(site, type);
     types(descriptor, user.loader());
     if (needsNest(site, declarer, user)) {
-      naming.claim(new Nestmates(naming.of(user.mirror()), naming.of(declarer.mirror())));
+      claimNest(user, declarer);
     }
     if (isFinalThroughInterface(site, declarer)) {
       // The VM asks whether the receiver has the interface only when it resolves such a call.
@@ -107,8 +111,31 @@ final class Resolution {
     return declarer;
   }
 
+  /** An archive resolves the names of supertypes with no loader, and with no check of access. */
+  private static boolean mayComeFromAnArchive(String name, Class<?> pooled, VmClass user) {
+    VmLoader loader = user.loader();
+    return !user.refersTo(pooled)
+        && !((loader.asked(name) == pooled || loader.delegates(pooled))
+            && Exported.isExported(pooled, user.mirror()));
+  }
+
+  /** For a name that running the code would ask the loader for, and check the access to. */
+  private @Nullable Class<?> asked(String name, VmClass user) throws Refusal {
+    if (user.mirror().isHidden() && user.isCalled(name)) {
+      return user.mirror();
+    }
+    Class<?> type = type(name, user.loader(), true);
+    if (type != null
+        && needsExport(type, user.mirror())
+        && Exported.isExported(type, user.mirror())) {
+      naming.claim(new Exported(naming.of(type), naming.of(user.mirror())));
+    }
+    return type;
+  }
+
   private @Nullable Class<?> type(String name, VmLoader loader, boolean asks) throws Refusal {
-    Class<?> type = naming.seenAt(loader.bound(name));
+    long bound = loader.bound(name);
+    Class<?> type = bound != 0 || asks ? naming.seenAt(bound) : namesake(name, loader);
     if (type != null && (asks || naming.isTrusted(type))) {
       Name named = naming.of(type);
       boolean sure = isTheJdks(name) && (!asks || loader.isBuiltIn());
@@ -117,6 +144,31 @@ final class Resolution {
       }
     }
     return type;
+  }
+
+  /**
+   * For a descriptor, C2 may have had a class by a constraint that has since gone with another
+   * loader. So any class of that name in its record counts. No instruction links by a constraint.
+   */
+  private @Nullable Class<?> namesake(String name, VmLoader loader) throws Refusal {
+    Class<?> found = null;
+    for (Class<?> type : naming.seenAs(name)) {
+      if (isTheJdks(name) || loader.delegates(type)) {
+        found = type;
+      } else if (naming.isTrusted(type)) {
+        throw new Refusal(Reason.UNTRACED, "C2 may have trusted a class that a loader lacks");
+      }
+    }
+    return found;
+  }
+
+  /** The JDK's loaders are sure to find a nest's host, whose shape lists the members. */
+  private void claimNest(VmClass user, VmClass declarer) throws Refusal {
+    if (Origins.isOfTheJdk(user.mirror())) {
+      naming.of(VmClass.mirrorAt(user.nestHost()));
+    } else {
+      naming.claim(new Nestmates(naming.of(user.mirror()), naming.of(declarer.mirror())));
+    }
   }
 
   /** Claims that two loaders are bound to one class for a name, if they are. */
@@ -147,10 +199,7 @@ final class Resolution {
 
   private static boolean needsNest(VmSite site, VmClass declarer, VmClass user) {
     // Had the VM not found the two to be nestmates, C2 would have made the access a trap.
-    if (declarer == user
-        || user.nestHost() == 0
-        || user.nestHost() != declarer.nestHost()
-        || Origins.isOfTheJdk(user.mirror())) {
+    if (declarer == user || user.nestHost() == 0 || user.nestHost() != declarer.nestHost()) {
       return false;
     }
     String name = site.memberName();
@@ -162,7 +211,7 @@ final class Resolution {
   private static boolean needsExport(Class<?> type, Class<?> user) {
     Module from = type.getModule();
     Module to = user.getModule();
-    if (from == to || (Origins.isOfTheJdk(type) && Origins.isOfTheJdk(user))) {
+    if (from == to) {
       return false;
     }
     if (Origins.isOfTheJdk(type) && type.getName().startsWith("java.")) {
@@ -173,22 +222,26 @@ final class Resolution {
   }
 
   private VmClass declarerOf(VmSite site, Class<?> type) throws Refusal {
-    String name = site.memberName();
     VmClass named = naming.vm.classOf(type);
-    List<VmClass> searched = new ArrayList<>();
-    VmClass declarer = declarerOf(named, name, site.descriptor(), site.isFieldAccess(), searched);
-    if (declarer == null && site.isCall() && type.isInterface()) {
-      declarer =
-          declarerOf(naming.vm.classOf(Object.class), name, site.descriptor(), false, searched);
-    }
+    VmClass declarer = findDeclarer(site, named, naming.vm);
     if (declarer != null) {
       return declarer;
     }
     // The VM's adapters, which only lambda forms can call, take any descriptor.
-    if (type == MethodHandle.class && name.startsWith("linkTo")) {
+    if (type == MethodHandle.class && site.memberName().startsWith("linkTo")) {
       return named;
     }
     throw new Refusal(Reason.UNTRACED, "it refers to a member that no class declares");
+  }
+
+  /** The class that declares an instruction's member, as seen from a class; or null. */
+  static @Nullable VmClass findDeclarer(VmSite site, VmClass from, Vm vm) {
+    String name = site.memberName();
+    List<VmClass> searched = new ArrayList<>();
+    VmClass declarer = declarerOf(from, name, site.descriptor(), site.isFieldAccess(), searched);
+    return declarer == null && site.isCall() && from.mirror().isInterface()
+        ? declarerOf(vm.classOf(Object.class), name, site.descriptor(), false, searched)
+        : declarer;
   }
 
   /** A field is looked for in interfaces before the superclass, and a method after it. */

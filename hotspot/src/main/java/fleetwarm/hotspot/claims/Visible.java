@@ -4,6 +4,7 @@ import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.Constraints;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 
@@ -14,8 +15,8 @@ public final class Visible extends NameClaim {
 
   /**
    * @param given whether the loader itself must have given the class, as for an instruction that
-   *     would ask it. For a type in a descriptor, it is enough that a constraint leaves it no
-   *     other.
+   *     would ask it. For a type in a descriptor, it is enough that a lasting constraint leaves it
+   *     no other.
    */
   public Visible(Name type, String loader, boolean given) {
     super(type);
@@ -34,7 +35,9 @@ public final class Visible extends NameClaim {
     if (bound != 0 && bound != VmClass.addressOf(type)) {
       return Verdict.BROKEN;
     }
-    return user.delegates(type) || (bound != 0 && (!given || user.asked(name) != null))
+    return user.delegates(type)
+            || user.asked(name) == type
+            || (bound != 0 && !given && Constraints.bindForGood(user, name, type))
         ? Verdict.HOLDS
         : Verdict.NOT_YET;
   }

@@ -240,6 +240,8 @@ public class CommonSymbols {
   public static final String LIBRARY_INTRINSIC_GENERATE =
       "_ZN16LibraryIntrinsic8generateEP8JVMState";
   public static final String LIBRARY_INTRINSIC_VTABLE = "_ZTV16LibraryIntrinsic";
+  public static final String LOADER_CONSTRAINT_TABLE_FIND_LOADER_CONSTRAINT =
+      "_ZN21LoaderConstraintTable22find_loader_constraintEP6SymbolP15ClassLoaderData";
   public static final String LOG_TAG_FROM_STRING = "_ZN6LogTag11from_stringEPKc";
   public static final String LOG_TAG_SET_LIST = "_ZN9LogTagSet5_listE";
   public static final String LOG_TAG_SET_LOG = "_ZN9LogTagSet3logEN8LogLevel4typeEPKc";
@@ -357,6 +359,7 @@ public class CommonSymbols {
   public static final String SUB_NODE_MAKE = "_ZN7SubNode4makeEP4NodeS1_9BasicType";
   public static final String SYSTEM_DICTIONARY_FIND_CONSTRAINED_INSTANCE_OR_ARRAY_KLASS =
       "_ZN16SystemDictionary40find_constrained_instance_or_array_klassEP6ThreadP6Symbol6Handle";
+  public static final String SYSTEM_DICTIONARY_LOCK = "SystemDictionary_lock";
   public static final String SYSTEM_DICTIONARY_FIND_METHOD_HANDLE_INTRINSIC =
       "_ZN16SystemDictionary28find_method_handle_intrinsicE13vmIntrinsicIDP6SymbolP10JavaThread";
   public static final String SYSTEM_DICTIONARY_METHODS_DO =

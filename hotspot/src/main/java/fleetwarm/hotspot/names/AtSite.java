@@ -15,7 +15,9 @@ public final class AtSite extends Name {
     CONSTANT,
 
     /** Only that it has been linked. */
-    RESOLUTION
+    RESOLUTION,
+
+    CLASS
   }
 
   private final Linkage linkage;
@@ -38,6 +40,7 @@ public final class AtSite extends Name {
     return switch (linkage) {
       case APPENDIX -> site.appendix();
       case CALLEE -> site.callee();
+      case CLASS -> site.resolvedClass();
       case CONSTANT -> site.constant();
       case RESOLUTION -> site.isResolved() ? holder : null;
     };

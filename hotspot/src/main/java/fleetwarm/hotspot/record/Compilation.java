@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param address where the code was put
  * @param parts a copy of each of an {@link Image}'s parts, as it was there
  * @param parsed each method whose instructions C2 parsed, in the order that it met them
+ * @param replaced each method whose call C2 has replaced by an intrinsic
  * @param metadata each class and method that it looked at, by address
  * @param classes the same classes, with what state it took each to be in
  * @param methods the same methods
@@ -42,6 +43,7 @@ public record Compilation(
     long address,
     byte[][] parts,
     List<Parsed> parsed,
+    List<VmMethod> replaced,
     LongMap<Object> metadata,
     List<Seen> classes,
     List<VmMethod> methods,
@@ -60,8 +62,9 @@ public record Compilation(
    * @param initialized whether C2 may have left out the check that it is initialized
    * @param typed whether C2 made one of its own types of it. For an array, its elements' class has
    *     that.
+   * @param wellKnown whether it is one of those that every compile's record has, and has as typed
    */
-  public record Seen(Class<?> type, boolean initialized, boolean typed) {}
+  public record Seen(Class<?> type, boolean initialized, boolean typed, boolean wellKnown) {}
 
   /** An object, and what was read from it. */
   public static final class Constant {

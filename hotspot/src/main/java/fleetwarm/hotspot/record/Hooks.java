@@ -361,7 +361,7 @@ final class Hooks {
   }
 
   /** Counts the row even if there is no room for it. */
-  private static void append(Procedure p, Word trace, int countAt, Word first, Word second) {
+  static void append(Procedure p, Word trace, int countAt, Word first, Word second) {
     boolean steps = countAt == Trace.STEP_COUNT;
     Label full = p.label();
     Word count = p.load(trace, countAt);

@@ -47,6 +47,7 @@ final class RecordReader {
   private final long factory;
   private final byte[][] parts = new byte[Image.PARTS][];
   private final List<Parsed> parsed = new ArrayList<>();
+  private final List<VmMethod> replaced = new ArrayList<>();
   private final LongMap<Object> metadata = new LongMap<>();
   private final List<Seen> classes = new ArrayList<>();
   private final List<VmMethod> methods = new ArrayList<>();
@@ -99,6 +100,7 @@ final class RecordReader {
         address,
         parts,
         parsed,
+        replaced,
         metadata,
         classes,
         methods,
@@ -133,7 +135,8 @@ final class RecordReader {
         metadata.put(subject, type);
         boolean isClass = kind == CLASS_KIND;
         boolean initialized = isClass && stateOf(view, type) >= BEING_INITIALIZED;
-        classes.add(new Seen(type, initialized, isClass && isTyped(view)));
+        classes.add(
+            new Seen(type, initialized, isClass && isTyped(view), isClass && isShared(view)));
       }
     }
   }
@@ -145,9 +148,11 @@ final class RecordReader {
 
   /** All compiles share one view of a well-known class, whose state goes on changing. */
   private static int stateOf(long view, Class<?> type) {
-    return Raw.u1(view + Unpublished.CI_CLASS_IS_SHARED) != 0
-        ? VmClass.stateOf(type)
-        : Raw.u1(view + Unpublished.CI_CLASS_STATE);
+    return isShared(view) ? VmClass.stateOf(type) : Raw.u1(view + Unpublished.CI_CLASS_STATE);
+  }
+
+  private static boolean isShared(long view) {
+    return Raw.u1(view + Unpublished.CI_CLASS_IS_SHARED) != 0;
   }
 
   private void readSteps() {
@@ -155,16 +160,21 @@ final class RecordReader {
     byte[] steps = Raw.bytes(trace + Trace.STEPS, Trace.ROW * Raw.i4(trace + Trace.STEP_COUNT));
     for (long at = Raw.BYTES; at < Raw.BYTES + steps.length; at += Trace.ROW) {
       long address = Raw.UNSAFE.getLong(steps, at);
+      int bci = Raw.UNSAFE.getChar(steps, at + Long.BYTES);
+      if (!(metadata.get(address) instanceof VmMethod known)) {
+        throw new UnsupportedJvm("its compiler parsed a method that is not in its record");
+      }
+      if (bci == Trace.REPLACED) {
+        replaced.add(known);
+        continue;
+      }
       Parsed method = byMethod.get(address);
       if (method == null) {
-        if (!(metadata.get(address) instanceof VmMethod known)) {
-          throw new UnsupportedJvm("its compiler parsed a method that is not in its record");
-        }
         method = new Parsed(known, new BitSet());
         byMethod.put(address, method);
         parsed.add(method);
       }
-      method.instructions().set(Raw.UNSAFE.getChar(steps, at + Long.BYTES));
+      method.instructions().set(bci);
     }
   }
 

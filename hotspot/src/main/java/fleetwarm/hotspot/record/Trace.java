@@ -57,6 +57,9 @@ final class Trace {
   /** Rows of two words: a method, and the offset of an instruction that was parsed. */
   static final int STEPS = REFERENCES + ROW * MAX_REFERENCES;
 
+  /** In place of an offset, which is always less: an intrinsic stands for the whole method. */
+  static final int REPLACED = 0xFFFF;
+
   static final int MAX_STEPS = 1 << 18;
   static final int BYTES = STEPS + ROW * MAX_STEPS;
 

@@ -72,8 +72,7 @@ public final class Provenance {
     if (isEvent(type) && method.doesNothing()) {
       return true; // What the VM gives such a class while JFR is off.
     }
-    ParsedClass original = original(type);
-    Member before = original == null ? null : original.method(method.name(), method.descriptor());
+    Member before = inItsFile(type, method);
     if (before != null && method.hasInstructionsOf(before)) {
       return true;
     }
@@ -84,6 +83,21 @@ public final class Provenance {
         ? new WovenMethod(this, type, method).advises(before)
         : Wiring.isAccessor(type, method.name())
             && new WovenMethod(this, type, method).isAllWiring();
+  }
+
+  /** Tells whether no agent has changed a method of a linked class, whoever calls it public. */
+  public boolean isAsInItsFile(Class<?> type, String method, String descriptor) {
+    if (originOf(type) == Origin.FILE) {
+      return true;
+    }
+    Member member = loaded(type).method(method, descriptor);
+    Member before = member == null ? null : inItsFile(type, member);
+    return member != null && before != null && member.hasInstructionsOf(before);
+  }
+
+  private @Nullable Member inItsFile(Class<?> type, Member method) {
+    ParsedClass original = original(type);
+    return original == null ? null : original.method(method.name(), method.descriptor());
   }
 
   private static boolean isEvent(@Nullable Class<?> type) {

@@ -36,13 +36,16 @@ public final class Bytecode {
   private static final int IDIV = 108;
   private static final int IREM = 112;
   private static final int IINC = 132;
+  private static final int IFEQ = 153;
   private static final int TABLESWITCH = 170;
   private static final int LOOKUPSWITCH = 171;
   private static final int ANEWARRAY = 189;
+  private static final int ATHROW = 191;
   private static final int CHECKCAST = 192;
   private static final int INSTANCEOF = 193;
   private static final int WIDE = 196;
   private static final int MULTIANEWARRAY = 197;
+  private static final int IFNULL = 198;
   private static final int VM_OPCODES = Unpublished.OPCODES;
 
   /** For each opcode of the VM, as four bytes, the one that a class file has in its place. */
@@ -134,16 +137,29 @@ public final class Bytecode {
     }
   }
 
-  /** The internal names of the classes that it catches. */
-  public List<String> caught() {
-    List<String> names = new ArrayList<>();
+  /** The class that a handler catches: its internal name, and what the pool has for that. */
+  public record Caught(String name, @Nullable Class<?> resolved) {}
+
+  public List<Caught> caught() {
+    List<Caught> caught = new ArrayList<>();
+    VmPool pool = method.holder.pool;
     long end = handlersEnd();
     for (long handler = handlersStart(end); handler < end; handler += 8) {
-      if (Raw.u2(handler + 6) != 0) {
-        names.add(method.holder.pool.classNameAt(Raw.u2(handler + 6)));
+      int entry = Raw.u2(handler + 6);
+      if (entry != 0) {
+        caught.add(new Caught(pool.classNameAt(entry), pool.classAt(entry)));
       }
     }
-    return names;
+    return caught;
+  }
+
+  boolean leadsToThrow(int from) {
+    int at = from;
+    while (opcode(at) < IFEQ
+        || (opcode(at) >= GETSTATIC && opcode(at) < IFNULL && opcode(at) != ATHROW)) {
+      at = next(at);
+    }
+    return opcode(at) == ATHROW;
   }
 
   boolean hasFailed() {

@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * two loaders have one label: they are twins.
  */
 public final class Loaders {
-  private static final long DATA =
-      Raw.i4(Libjvm.symbol(Unexported.CLASS_LOADER_LOADER_DATA_OFFSET));
+  static final long DATA = Raw.i4(Libjvm.symbol(Unexported.CLASS_LOADER_LOADER_DATA_OFFSET));
 
   /** {@code ClassLoaderData::holder}, which also marks the loader as in use. */
   static final long KEEP_ALIVE = Libjvm.symbol(Unexported.CLASS_LOADER_DATA_HOLDER);

@@ -13,6 +13,8 @@ public final class VmPool {
   public static final long TAGS = VmTables.offset("ConstantPool::_tags");
   private static final long VERSION = VmTables.offset("ConstantPool::_major_version");
   private static final long CACHE = VmTables.offset("ConstantPool::_cache");
+  private static final long CLASSES = VmTables.offset("ConstantPool::_resolved_klasses");
+  private static final long POINTERS = VmTables.offset("Array<Method*>::_data");
   private static final long ENTRIES = VmTables.sizeOf("ConstantPool");
   public static final long BYTES = VmTables.offset("Array<u1>::_data");
   private static final long SHORTS = VmTables.offset("Array<u2>::_data");
@@ -97,6 +99,15 @@ public final class VmPool {
 
   String classNameAt(int index) {
     return VmSymbol.text(symbolAt(high(index)));
+  }
+
+  /** The class that the VM or an archive has resolved an entry to, or null. It never changes. */
+  @Nullable Class<?> classAt(int index) {
+    if (Raw.UNSAFE.getByteVolatile(null, Raw.word(address + TAGS) + BYTES + index) != CLASS) {
+      return null;
+    }
+    long row = Raw.word(address + CLASSES) + POINTERS + (long) Long.BYTES * low(index);
+    return VmClass.mirrorAt(Raw.word(row));
   }
 
   /** For a reference to a field or method, the entry of its class. */

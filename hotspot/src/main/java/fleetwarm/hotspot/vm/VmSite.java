@@ -56,6 +56,15 @@ public final class VmSite {
     return entry != 0 && pool.tagAt(entry) == VmPool.CLASS ? pool.classNameAt(entry) : "";
   }
 
+  /** That class or its elements' class, if the pool has it. No loader need have been asked. */
+  public @Nullable Class<?> resolvedClass() {
+    Class<?> type = pool.classAt(classEntry());
+    while (type != null && type.isArray()) {
+      type = type.getComponentType();
+    }
+    return type;
+  }
+
   boolean hasFailed() {
     return pool.hasFailedAt(classEntry());
   }
@@ -76,6 +85,11 @@ public final class VmSite {
   /** For a dynamic call: the texts and the names of classes among its bootstrap's arguments. */
   public List<String> bootstrapTexts() {
     return pool.bootstrapTextsAt(index);
+  }
+
+  /** Tells whether no branch lies between it and a throw. */
+  public boolean leadsToThrow() {
+    return code.leadsToThrow(bci);
   }
 
   /** Tells whether the VM has resolved this field access or call. */

@@ -1,0 +1,128 @@
+package fleetwarm.hotspot.capture;
+
+import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.Intrinsics;
+import fleetwarm.hotspot.record.Joining;
+import fleetwarm.hotspot.vm.Jdk;
+import fleetwarm.hotspot.vm.LongMap;
+import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Claims the methods that the interpreter would run where C2 has put an intrinsic, or has joined a
+ * chain of a builder's calls. C2's code stands for them only as the JDK's files have them. If an
+ * agent has changed one in the seeder, C2 compiles again without that shortcut.
+ */
+final class Skipped {
+  private final Compilation compilation;
+  private final Naming naming;
+  private final List<VmMethod> skipped = new ArrayList<>();
+  private final LongMap<VmMethod> met = new LongMap<>();
+
+  Skipped(Compilation compilation, Naming naming) {
+    this.compilation = compilation;
+    this.naming = naming;
+  }
+
+  /** Returns a method of each of their classes. A redefinition replaces all of a class's. */
+  List<VmMethod> claim() throws Refusal {
+    for (VmMethod method : compilation.replaced()) {
+      if (!addWithCallees(method)) {
+        Intrinsics.decline(method);
+        throw new Refusal(
+            Reason.INTRINSIC, "an agent may have changed what " + method + " does", true);
+      }
+    }
+    for (VmMethod method : compilation.methods()) {
+      if (compilation.hasJoinedChain() && mayBeJoined(method) && !addWithCallees(method)) {
+        Joining.leaveAllChains();
+        throw new Refusal(Reason.INTRINSIC, "an agent may have changed what a builder does", true);
+      }
+    }
+    List<VmMethod> listed = new ArrayList<>();
+    List<VmClass> holders = new ArrayList<>();
+    for (VmMethod method : skipped) {
+      naming.claimBytecode(method, method.bytecode());
+      if (!method.holder.isAmong(holders)) {
+        holders.add(method.holder);
+        listed.add(method);
+      }
+    }
+    return listed;
+  }
+
+  private static boolean mayBeJoined(VmMethod method) {
+    Class<?> holder = method.holder.mirror();
+    return method.hasIntrinsic()
+        && (holder == StringBuilder.class
+            || holder == StringBuffer.class
+            || (holder == Integer.class && method.name().equals("toString")));
+  }
+
+  /**
+   * Tells whether all are known to be the JDK's own. An intrinsic leaves a throw to the bytecode.
+   */
+  private boolean addWithCallees(VmMethod method) {
+    if (met.get(method.address) != null) {
+      return true;
+    }
+    met.put(method.address, method);
+    skipped.add(method);
+    Class<?> holder = method.holder.mirror();
+    if (!Jdk.link(holder)
+        || !naming.origins.provenance.isAsInItsFile(holder, method.name(), method.descriptor())) {
+      return false;
+    }
+    for (VmSite site : method.isInterpreted() ? method.bytecode().sites() : List.<VmSite>of()) {
+      if (site.isCall()
+          && !site.callsHandle()
+          && !site.leadsToThrow()
+          && !addCallees(site, method)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** C2 looks at each class whose method it puts in place of an abstract one. */
+  private boolean addCallees(VmSite call, VmMethod caller) {
+    Class<?> named = classOf(call, caller);
+    VmMethod callee = named == null ? null : selected(call, named);
+    if (named == null || callee == null || !addWithCallees(callee)) {
+      return false;
+    }
+    for (int i = 0;
+        callee.isAbstract() && !named.isInterface() && i < compilation.classes().size();
+        i++) {
+      Class<?> type = compilation.classes().get(i).type();
+      VmMethod chosen =
+          named.isAssignableFrom(type) && type.getModule() == named.getModule()
+              ? selected(call, type)
+              : null;
+      if (chosen != null && !addWithCallees(chosen)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable VmMethod selected(VmSite call, Class<?> type) {
+    VmClass declarer = Resolution.findDeclarer(call, naming.vm.classOf(type), naming.vm);
+    return declarer == null ? null : declarer.method(call.memberName(), call.descriptor());
+  }
+
+  /** Null if it is not loaded, and an agent could tell if we loaded it. */
+  private static @Nullable Class<?> classOf(VmSite call, VmMethod caller) {
+    String name = call.className();
+    if (name.startsWith("[")) {
+      return Object.class;
+    }
+    Class<?> type = caller.holder.loader().asked(name);
+    return type != null || Jdk.isWatched() ? type : Jdk.load(name.replace('/', '.'));
+  }
+}
