@@ -17,17 +17,23 @@ final class KeyOption {
               + " XDG_CONFIG_HOME or ~/.config.")
   @Nullable String file;
 
+  /** A pipe gives its key only once. */
+  private @Nullable FleetKey key;
+
   Path path() {
     return FleetKey.locate(file);
   }
 
   FleetKey read() throws IOException {
-    if (Files.notExists(path())) {
+    if (key != null) {
+      return key;
+    } else if (Files.notExists(path())) {
       throw new IOException(
           "there is no fleet key at "
               + path()
               + "; name the fleet's with --key-file, or make one with 'fleetwarm keygen FILE'");
     }
-    return FleetKey.read(path());
+    key = FleetKey.read(path());
+    return key;
   }
 }
