@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a JVM was started, and so where its code lies. */
 public final class Launch {
+  private static final String BOOT_LOADER = "org.springframework.boot.loader.";
+
   final Start start;
   final Declared declared;
   private final Map<String, File> packaged;
@@ -128,14 +130,25 @@ public final class Launch {
   }
 
   /** Without the service's own arguments, which may be secret. */
-  String mainClass(@Nullable Manifest mainJar) {
+  String mainClass(@Nullable Manifest mainJar) throws IOException {
     if (mainJar != null) {
       String inner = mainJar.attribute("Start-Class");
       return inner.isEmpty() ? mainJar.attribute("Main-Class") : inner;
     }
     String command = property("sun.java.command") + " ";
     String first = command.substring(0, command.indexOf(' '));
-    return first.substring(first.lastIndexOf('/') + 1);
+    String inner = first.startsWith(BOOT_LOADER) ? unpackedStartClass() : "";
+    return inner.isEmpty() ? first.substring(first.lastIndexOf('/') + 1) : inner;
+  }
+
+  private String unpackedStartClass() throws IOException {
+    for (File entry : classPath()) {
+      String inner = Manifest.ofUnpacked(inUserFolder(entry)).attribute("Start-Class");
+      if (!inner.isEmpty()) {
+        return inner;
+      }
+    }
+    return "";
   }
 
   /** Those of agents, and what they have put on the boot class path. */

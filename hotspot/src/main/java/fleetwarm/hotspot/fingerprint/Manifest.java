@@ -41,12 +41,29 @@ final class Manifest {
     return manifest;
   }
 
+  /** That of a jar that has been unpacked into the folder. */
+  static Manifest ofUnpacked(File folder) throws IOException {
+    Manifest manifest = new Manifest(folder);
+    File path = new File(folder, NAME);
+    if (FileNames.isFile(path) && FileNames.canRead(path)) {
+      try (CodeFile file = new CodeFile(path)) {
+        byte[] bytes = new byte[(int) Math.min(file.length(), MOST_BYTES)];
+        file.read(0, bytes, bytes.length);
+        manifest.take(bytes);
+      }
+    }
+    return manifest;
+  }
+
   /** Reads an entry if it is the manifest, whose name may be in any case. */
   void offer(Entries entry) throws IOException {
     if (entry.name().equalsIgnoreCase(NAME) && entry.size() <= MOST_BYTES) {
-      String all = new String(entry.read(), ISO_8859_1);
-      text = mainSection(all).replace("\r\n", "\n").replace('\r', '\n');
+      take(entry.read());
     }
+  }
+
+  private void take(byte[] bytes) {
+    text = mainSection(new String(bytes, ISO_8859_1)).replace("\r\n", "\n").replace('\r', '\n');
   }
 
   /** The files that an attribute lists as URLs, as {@code Class-Path} does. */

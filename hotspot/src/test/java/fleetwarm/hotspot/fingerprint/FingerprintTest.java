@@ -479,6 +479,17 @@ class FingerprintTest extends Builds {
     assertThat(traits.toString()).doesNotContain("secret", folder.toString());
   }
 
+  @Test
+  void traits_unzippedSpringBoot_nameItsStartClass() throws IOException {
+    write("app/" + MANIFEST, "Start-Class: shop.Main\r\n");
+    String path = "-Djava.class.path=DIR/app";
+    String launcher = "-Dsun.java.command=org.springframework.boot.loader.launch.JarLauncher";
+
+    assertThat(launched(path, launcher).traits()).containsEntry("main class", "shop.Main");
+    assertThat(launched(path, "-Dsun.java.command=shop.Worker").traits())
+        .containsEntry("main class", "shop.Worker");
+  }
+
   private static String edited(String file, String pattern, String replacement) throws IOException {
     String bytes = Files.readString(Path.of(file), ISO_8859_1);
     Files.writeString(Path.of(file), bytes.replaceAll(pattern, replacement), ISO_8859_1);
