@@ -187,12 +187,14 @@ final class Publisher extends Thread {
     }
     List<Entry> code = List.copyOf(parcel.entries);
     Note traits = announcer.traitsForCode();
-    boolean hasTraits = traits != null && parcel.addBesideCode(traits, config);
+    if (traits != null && !parcel.addBesideCode(traits, config)) {
+      return sendAhead(traits);
+    }
     long startNs = System.nanoTime();
     MajoritySender.Outcome outcome = sender.deliver(parcel);
     if (outcome == MajoritySender.Outcome.SAVED) {
       learnEpoch();
-      if (traits != null && hasTraits) {
+      if (traits != null) {
         announcer.saw(traits);
       }
       announcer.savedCode();
@@ -218,6 +220,17 @@ final class Publisher extends Thread {
     batchLimit = Math.max(batch.size() / 2, 1);
     pause(outcome == MajoritySender.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
     return false;
+  }
+
+  /** An entry that leaves its traits no room waits until they are saved. */
+  private boolean sendAhead(Note traits) throws InterruptedException {
+    if (!sender.deliver(List.of(traits))) {
+      pause(1);
+      return false;
+    }
+    learnEpoch();
+    announcer.saw(traits);
+    return true;
   }
 
   /** Whether something on the way, such as a proxy, passes small requests but not this one. */
