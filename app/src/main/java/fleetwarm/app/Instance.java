@@ -149,7 +149,7 @@ final class Instance extends Thread {
       guest.machine().countBuild(build.heldBytes());
       if (!options.interpretOnly) {
         boolean timed = options.statsFile != null || options.listen != null;
-        var cache = options.cache.config(source, options.className);
+        var cache = options.cache.config(source, source.traits(options.className));
         String obstacle = cache == null ? null : obstacleToCache(build);
         if (obstacle != null) {
           // Unless somebody watches the cache's work, the streams stay as under java.

@@ -4,9 +4,12 @@ import fleetwarm.app.classpath.Classes;
 import fleetwarm.app.classpath.PluginPath;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Traits;
 import fleetwarm.runtime.ClassSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,22 @@ final class InstanceClasses implements ClassSource, Supplier<Hash> {
   @Override
   public byte @Nullable [] pluginClass(String internalName) {
     return plugins.classBytes(internalName);
+  }
+
+  /** They tell the nodes which builds are of one release. Getting them may hash the build. */
+  Supplier<Traits> traits(String mainClass) {
+    return new Supplier<>() {
+      @Override
+      public Traits get() {
+        Map<String, String> traits = new LinkedHashMap<>();
+        traits.put(Traits.MAIN_CLASS, mainClass);
+        traits.put(Traits.CODE, Long.toHexString(Hash.wrap(build.codeDigest()).prefix()));
+        if (!name.isEmpty()) {
+          traits.put(Traits.NAME, name);
+        }
+        return Traits.of(traits);
+      }
+    };
   }
 
   /** Returns the fingerprint. The first caller computes it, so the guest need never wait for it. */

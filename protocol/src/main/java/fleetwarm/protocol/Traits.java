@@ -77,9 +77,11 @@ public final class Traits {
     return values.isEmpty();
   }
 
-  /** Whether they tell more than the main class, and so can explain a fingerprint. */
+  /** Whether they can explain a fingerprint. Those that only tell a program's release cannot. */
   public boolean hasParts() {
-    return values.size() > (values.containsKey(MAIN_CLASS) ? 1 : 0);
+    return values.containsKey(MAIN_CLASS)
+        ? !List.of(MAIN_CLASS, CODE, NAME).containsAll(values.keySet())
+        : !isEmpty();
   }
 
   public @Nullable String get(String name) {

@@ -32,6 +32,7 @@ public final class BuildClasses implements Classes {
   private Map<String, byte[]> classes = new HashMap<>();
   private final Set<File> filesRead = new HashSet<>();
   private final @Nullable Sources sources;
+  private byte @Nullable [] codeDigest;
 
   private BuildClasses(@Nullable Sources sources) {
     this.sources = sources;
@@ -138,23 +139,17 @@ public final class BuildClasses implements Classes {
     return unlisted.isEmpty() ? null : unlisted.get(0).folder;
   }
 
-  /**
-   * {@inheritDoc}
-   *
-   * <p>The release counts because the optimizer folds library calls with the host's own library,
-   * and {@code Double.toString} or {@code Character.isLetter} differ between releases.
-   */
   @Override
-  public byte[] fingerprint() {
-    return fingerprint(EngineDigest.read(), System.getProperty("java.specification.version"));
+  public synchronized byte[] codeDigest() {
+    if (codeDigest == null) {
+      codeDigest = digest();
+    }
+    return codeDigest.clone();
   }
 
-  byte[] fingerprint(byte[] engine, String javaRelease) {
-    return digest(new ByteWriter().bytes(engine).string(javaRelease));
-  }
-
-  /** Digests {@code head}, then all names and sizes, then all class bytes, in order of name. */
-  byte[] digest(ByteWriter head) {
+  /** Digests all names and sizes, then all class bytes, in order of name. */
+  private byte[] digest() {
+    ByteWriter head = new ByteWriter();
     String[] names = classes.keySet().toArray(new String[0]);
     Arrays.sort(names);
     byte[][] files = new byte[names.length][];

@@ -22,16 +22,16 @@ import org.jspecify.annotations.Nullable;
  * A build in one file, as a hash table of which nothing is kept in memory.
  *
  * <p>The file is a row of blocks, then a slot for each block with its offset, length and CRC, then
- * the number of blocks. Block 0 has the fingerprint, the {@link Sources} and the names {@link
+ * the number of blocks. Block 0 has the code's digest, the {@link Sources} and the names {@link
  * ToVerify}. Each other block has the names and bytes of the classes that hash to it, and its CRC
- * covers the fingerprint too. So damage is noticed, and so is another build's table that was copied
- * over this one.
+ * covers the code's digest too. So damage is noticed, and so is another build's table that was
+ * copied over this one.
  */
 final class ClassTable implements Closeable {
   private static final int SLOT_BYTES = Long.BYTES + 2 * Integer.BYTES;
-  private static final byte[] NO_FINGERPRINT = {};
+  private static final byte[] NO_DIGEST = {};
 
-  final byte[] fingerprint;
+  final byte[] digest;
   final byte[] sources;
   final Set<String> toVerify = new HashSet<>();
 
@@ -44,8 +44,8 @@ final class ClassTable implements Closeable {
     long slotsEnd = file.length() - Integer.BYTES;
     blocks = read(slotsEnd, Integer.BYTES).getInt();
     slotsStart = slotsEnd - (long) blocks * SLOT_BYTES;
-    ByteReader head = readBlock(0, NO_FINGERPRINT);
-    fingerprint = head.bytes();
+    ByteReader head = readBlock(0, NO_DIGEST);
+    digest = head.bytes();
     sources = head.bytes();
     while (head.remaining() > 0) {
       toVerify.add(head.string());
@@ -64,7 +64,7 @@ final class ClassTable implements Closeable {
   }
 
   static void write(BuildClasses build, byte[] sources, OutputStream out) throws IOException {
-    byte[] fingerprint = build.fingerprint();
+    byte[] digest = build.codeDigest();
     Set<String> names = build.names();
     int blocks = 2 * names.size() + 2;
     Map<Integer, List<String>> namesByBlock = new HashMap<>();
@@ -76,7 +76,7 @@ final class ClassTable implements Closeable {
     for (int index = 0; index < blocks; index++) {
       ByteWriter block = new ByteWriter();
       if (index == 0) {
-        block.bytes(fingerprint).bytes(sources);
+        block.bytes(digest).bytes(sources);
         ToVerify.in(build).forEach(block::string);
       }
       for (String name : namesByBlock.getOrDefault(index, List.of())) {
@@ -85,14 +85,14 @@ final class ClassTable implements Closeable {
       byte[] bytes = block.toByteArray();
       out.write(bytes);
       slots.putLong(offset).putInt(bytes.length);
-      slots.putInt(checksum(index, index == 0 ? NO_FINGERPRINT : fingerprint, bytes));
+      slots.putInt(checksum(index, index == 0 ? NO_DIGEST : digest, bytes));
       offset += bytes.length;
     }
     out.write(slots.putInt(blocks).array());
   }
 
   byte @Nullable [] classBytes(String internalName) throws IOException {
-    ByteReader block = readBlock(blockOf(internalName, blocks), fingerprint);
+    ByteReader block = readBlock(blockOf(internalName, blocks), digest);
     while (block.remaining() > 0) {
       if (block.string().equals(internalName)) {
         return block.bytes();

@@ -1,5 +1,7 @@
 package fleetwarm.app.classpath;
 
+import fleetwarm.codec.ByteWriter;
+import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +16,23 @@ public interface Classes {
     return false;
   }
 
-  /** Returns the SHA-256 that identifies this build as run by this engine on this Java release. */
-  byte[] fingerprint();
+  /** Returns the SHA-256 of its classes. */
+  byte[] codeDigest();
+
+  /**
+   * Returns the SHA-256 that identifies this build as run by this engine on this Java release.
+   *
+   * <p>The release counts because the optimizer folds library calls with the host's own library,
+   * and {@code Double.toString} or {@code Character.isLetter} differ between releases.
+   */
+  default byte[] fingerprint() {
+    return fingerprint(EngineDigest.read(), System.getProperty("java.specification.version"));
+  }
+
+  default byte[] fingerprint(byte[] engine, String javaRelease) {
+    ByteWriter parts = new ByteWriter().bytes(engine).string(javaRelease).raw(codeDigest());
+    return Hash.of(parts.toByteArray()).bytes();
+  }
 
   /** The heap that it takes from the start. */
   default long heldBytes() {

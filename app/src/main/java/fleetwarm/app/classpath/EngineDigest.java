@@ -1,6 +1,5 @@
 package fleetwarm.app.classpath;
 
-import fleetwarm.codec.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,7 +17,7 @@ public final class EngineDigest {
 
   /** Run by Maven, with the engine's class path and the folder of its resources. */
   public static void main(String[] arguments) throws IOException {
-    byte[] digest = BuildClasses.read(arguments[0]).digest(new ByteWriter());
+    byte[] digest = BuildClasses.read(arguments[0]).codeDigest();
     Files.write(Path.of(arguments[1], RESOURCE), digest);
   }
 

@@ -39,8 +39,8 @@ final class PreparedClasses implements Classes {
   }
 
   @Override
-  public byte[] fingerprint() {
-    return table.fingerprint.clone();
+  public byte[] codeDigest() {
+    return table.digest.clone();
   }
 
   @Override
@@ -51,7 +51,7 @@ final class PreparedClasses implements Classes {
   private BuildClasses readSameBuild(String trouble) throws IOException {
     log.println("fleetwarm: " + trouble + PreparedBuilds.ADVICE);
     BuildClasses build = BuildClasses.read(classPath);
-    if (!Arrays.equals(build.fingerprint(), table.fingerprint)) {
+    if (!Arrays.equals(build.codeDigest(), table.digest)) {
       throw new IOException("the class path now holds another build than this instance runs");
     }
     return build;

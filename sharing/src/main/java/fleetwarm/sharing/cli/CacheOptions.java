@@ -17,7 +17,6 @@ import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -213,7 +212,7 @@ public final class CacheOptions {
 
   /** For an instance. Returns null if no cache was named. */
   public @Nullable Callable<CacheClient.Config> config(
-      Supplier<Hash> fingerprint, String mainClass) {
+      Supplier<Hash> fingerprint, Supplier<Traits> traits) {
     if (addresses.isEmpty()) {
       return null;
     }
@@ -222,14 +221,7 @@ public final class CacheOptions {
       public CacheClient.Config call() throws IOException {
         FleetKey key = key(); // Before the hash, which may outlast a short run.
         return new CacheClient.Config(
-            addresses,
-            key,
-            fingerprint.get(),
-            cohort,
-            name,
-            Traits.of(Map.of(Traits.MAIN_CLASS, mainClass)),
-            run(),
-            approach());
+            addresses, key, fingerprint.get(), cohort, name, traits.get(), run(), approach());
       }
     };
   }
