@@ -37,9 +37,9 @@ for i in range(3):
     r.ready(seconds=120) or broken("a node did not come back")
 for version in 2, 1:
     deploy(version, "-Xmx4g")
-if not leaves([1, 2, 3]):
+if not (leaves([1, 2, 3]) and leaves([1, 2, 3], "--ignore-lost-uses")):
     sys.exit(1)
 
-print("== of three later releases, one must be new")
+print("== the new disks know which releases came back, and that this one is new")
 deploy(4)
-sys.exit(int(not (leaves([1, 2, 4]) and leaves([1, 4], "--ignore-lost-uses"))))
+sys.exit(int(not leaves([4])))

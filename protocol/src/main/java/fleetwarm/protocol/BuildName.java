@@ -43,6 +43,12 @@ public final class BuildName {
     return isImage ? TAG.matcher(rest).replaceFirst("") : name;
   }
 
+  /** Whether it is a service's name with more, and neither a bare version nor, say, a branch. */
+  public static boolean namesAService(String name) {
+    String stem = stemOf(name);
+    return !stem.isEmpty() && !stem.equals(name);
+  }
+
   /** Whether it ends in a version or a digest, and so is not given to one release after another. */
   public static boolean hasVersion(String name) {
     return name.length() <= Note.NAME_CHARS

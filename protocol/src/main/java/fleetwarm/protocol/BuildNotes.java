@@ -91,9 +91,9 @@ public record BuildNotes(List<Note> notes) {
   /** How many notes of a kind, with different texts, can count. Traits are asked for apart. */
   public static int mostOf(Note.Kind kind) {
     return switch (kind) {
-      case NAME -> MAX_NAMES;
+      case NAME, FORMER_CODE -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR, FORMER_CODE -> 1;
+      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR -> 1;
       case PROGRAM, ROUND -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
@@ -119,6 +119,7 @@ public record BuildNotes(List<Note> notes) {
             || note.kind() == Note.Kind.ORDER
             || note.kind() == Note.Kind.ROUND
             || note.kind() == Note.Kind.ATTACHED
+            || note.kind() == Note.Kind.FORMER_CODE
         ? note.text()
         : note.subject();
   }
@@ -189,6 +190,14 @@ public record BuildNotes(List<Note> notes) {
   /** See {@link Traits#release}. It is empty if no publisher said. */
   public String code() {
     return textOf(Note.Kind.CODE);
+  }
+
+  /** See {@link Note.Kind#FORMER_CODE}. */
+  public List<String> formerReleases() {
+    return notes.stream()
+        .filter(note -> note.kind() == Note.Kind.FORMER_CODE)
+        .map(Note::text)
+        .toList();
   }
 
   /** The builds that this one serves; none, unless it is an attachment. */

@@ -66,7 +66,10 @@ public record Note(Kind kind, String text, long number) {
      * status has it.
      */
     ROUND,
-    /** The {@link #CODE} that a build had before its retire. Only a status has it. */
+    /**
+     * A release that a build was of before a retire. An empty text says that it may have been of
+     * others too. Only a status has it.
+     */
     FORMER_CODE;
 
     /** The limit on the size of a note's text. */

@@ -60,11 +60,7 @@ final class ExpireCommand extends CacheCommand {
       Policy applied = unknown.isEmpty() ? policy : policy.withoutLineForOthers();
       Expiry expiry = new Expiry(applied, running(admin, survey), System.currentTimeMillis());
       List<Build> chosen =
-          lostUses.choose(
-              survey,
-              gapMs -> expiry.choose(builds, gapMs),
-              expiry.chooseIgnoringLosses(builds),
-              command.getErr());
+          lostUses.choose(survey, gapMs -> expiry.choose(builds, gapMs), command.getErr());
       unknown.forEach(
           service ->
               command

@@ -11,15 +11,7 @@ import java.util.Set;
 record Expiry(Policy policy, Set<Hash> running, long nowMs) {
   /** Takes all builds, the last used first. Any of them may have been used up to the gap. */
   List<Build> choose(List<Build> builds, long gapMs) {
-    return choose(builds, gapMs, Newest.among(builds, Integer.MAX_VALUE));
-  }
-
-  /** Goes by what the present members know, and allows for one rollback to a forgotten release. */
-  List<Build> chooseIgnoringLosses(List<Build> builds) {
-    return choose(builds, 0, Newest.among(builds, 1));
-  }
-
-  private List<Build> choose(List<Build> builds, long gapMs, Set<Hash> newest) {
+    Set<Hash> newest = Newest.among(builds);
     Lineages lineages = new Lineages(/* isOneService= */ false, gapMs);
     List<Build> chosen =
         new ArrayList<>(
@@ -46,6 +38,12 @@ record Expiry(Policy policy, Set<Hash> running, long nowMs) {
       err.printf(
           "Warning: builds whose order no node has noted are kept until their service has a newer one (%d).%n",
           count);
+    }
+    int doubtful = Newest.countInDoubt(builds);
+    if (doubtful > 0) {
+      err.printf(
+          "Warning: builds are kept that may be the newest, if the later ones are rollbacks to retired builds whose code no node knows (%d). 'retire --keep-last' takes them all the same.%n",
+          doubtful);
     }
   }
 }

@@ -1,5 +1,6 @@
 package fleetwarm.node.cli;
 
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.NodeStatus.Build;
@@ -14,10 +15,15 @@ import java.util.Map;
 /**
  * Hands out the places of each service's last releases. Builds compete only if they say that they
  * are of one service, by their key or by their name but for its version, and share a main class.
- * One that does not say is kept.
+ * One that does not say is kept. A framework's {@link Launchers launcher} tells no program, so only
+ * their names put such builds together.
  */
 final class Lineages {
-  private record Lineage(String owner, String program, String stem) {}
+  private record Lineage(String owner, String program, String stem) {
+    boolean isKnown() {
+      return !stem.isEmpty() || isToldByKey(owner, program);
+    }
+  }
 
   private final boolean isOneService;
   private final long lastGapEpochMs;
@@ -50,13 +56,16 @@ final class Lineages {
   static void warnOfUnknown(List<Build> builds, String more, PrintWriter err) {
     long unknown =
         builds.stream()
-            .filter(build -> build.entries() > 0 && servicesOf(build).isEmpty())
+            .filter(
+                build ->
+                    build.entries() > 0 && !lineagesOf(build).stream().allMatch(Lineage::isKnown))
             .filter(build -> !OldAotCaches.include(build))
             .count();
     if (unknown > 0) {
       err.printf(
           "Warning: builds that do not say which service they are of are kept (%d). Give services"
-              + " their own keys, or names such as pay-1.4.0%s.%n",
+              + " their own keys, or names such as pay-1.4.0%s. A service that a framework's"
+              + " launcher starts needs such a name.%n",
           unknown, more);
     }
   }
@@ -81,7 +90,9 @@ final class Lineages {
     boolean isKept = wouldKeep(build, places);
     for (Lineage lineage : lineagesOf(build)) {
       List<Build> holders = kept.computeIfAbsent(lineage, first -> new ArrayList<>());
-      if (isKnown(lineage) && holders.size() < places && !hasTwin(build, lineage)) {
+      if ((isOneService || lineage.isKnown())
+          && holders.size() < places
+          && !hasTwin(build, lineage)) {
         holders.add(build);
       }
     }
@@ -101,16 +112,18 @@ final class Lineages {
     String owner = Scope.ownerOf(build.fingerprint());
     List<String> names = build.notes().names();
     List<String> stems =
-        owner.isEmpty() && !names.isEmpty()
-            ? names.stream().map(BuildName::stemOf).distinct().toList()
-            : List.of("");
-    return programsOf(build).stream()
-        .flatMap(program -> stems.stream().map(stem -> new Lineage(owner, program, stem)))
-        .toList();
+        names.isEmpty() ? List.of("") : names.stream().map(BuildName::stemOf).distinct().toList();
+    List<Lineage> lineages = new ArrayList<>();
+    for (String program : programsOf(build)) {
+      for (String stem : isToldByKey(owner, program) ? List.of("") : stems) {
+        lineages.add(new Lineage(owner, program, stem));
+      }
+    }
+    return lineages;
   }
 
-  private boolean isKnown(Lineage lineage) {
-    return isOneService || !lineage.owner().isEmpty() || !lineage.stem().isEmpty();
+  private static boolean isToldByKey(String owner, String program) {
+    return !owner.isEmpty() && !Launchers.include(program);
   }
 
   private List<Build> holdersOf(Lineage lineage) {
@@ -119,19 +132,25 @@ final class Lineages {
 
   /** The builds of one release are no successors of each other, and share a place. */
   private boolean hasTwin(Build build, Lineage lineage) {
+    Release release = Release.of(build);
     return holdersOf(lineage).stream()
-        .anyMatch(holder -> areOneRelease(build.notes(), holder.notes()));
+        .anyMatch(
+            holder ->
+                release.isThatOf(Release.of(holder))
+                    || haveOneVersion(build.notes(), holder.notes()));
   }
 
-  /** A name with no version, such as a branch's, is given to one release after another. */
-  private static boolean areOneRelease(BuildNotes one, BuildNotes other) {
+  /**
+   * Neither are two codes with one version, as for two kinds of machine. A name with no version,
+   * such as a branch's, is given to one release after another.
+   */
+  private static boolean haveOneVersion(BuildNotes one, BuildNotes other) {
     boolean isCodeKnown = !one.code().isEmpty() && !other.code().isEmpty();
-    return (isCodeKnown && one.code().equals(other.code()))
-        || one.names().stream()
-            .filter(other.names()::contains)
-            .anyMatch(
-                name ->
-                    BuildName.hasVersion(name)
-                        || (!isCodeKnown && name.chars().anyMatch(Character::isDigit)));
+    return one.names().stream()
+        .filter(other.names()::contains)
+        .anyMatch(
+            name ->
+                BuildName.hasVersion(name)
+                    || (!isCodeKnown && name.chars().anyMatch(Character::isDigit)));
   }
 }

@@ -1,5 +1,8 @@
 package fleetwarm.node.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus.Build;
@@ -11,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -18,23 +22,38 @@ import java.util.function.ToLongFunction;
  * them. A build in doubt counts too.
  */
 final class Newest {
+  /** When a build's release was first saved, and whether it may have had builds before that. */
+  private record Debut(long atMs, boolean mayBeOlder) {
+    Debut and(Debut other) {
+      return new Debut(Math.min(atMs, other.atMs), mayBeOlder || other.mayBeOlder);
+    }
+  }
+
   private Newest() {}
 
-  /**
-   * Takes all builds, the last used first.
-   *
-   * @param mostRollbacks how many of an owner's forgotten releases may have come back in a row
-   */
-  static Set<Hash> among(List<Build> all, int mostRollbacks) {
-    Map<String, Integer> forgotten = forgottenByOwner(all);
-    forgotten.replaceAll((owner, count) -> Math.min(count, mostRollbacks));
+  /** Takes all builds, the last used first. */
+  static Set<Hash> among(List<Build> all) {
+    return among(all, forgottenByOwner(all));
+  }
+
+  /** How many of those count only since any later one may be a rollback to a forgotten build. */
+  static int countInDoubt(List<Build> all) {
+    return forgottenByOwner(all).isEmpty() ? 0 : among(all).size() - among(all, Map.of()).size();
+  }
+
+  private static Set<Hash> among(List<Build> all, Map<String, Integer> forgotten) {
     List<Build> builds = withCode(all);
     List<Build> finished =
         builds.stream().filter(build -> build.notes().seededPercent() == 100).toList();
     Set<Hash> newest = new HashSet<>(unordered(builds));
     newest.addAll(last(builds, Milestone.SAVED));
-    newest.addAll(lastReleases(builds, forgotten, build -> build.notes().order(Milestone.SAVED)));
-    newest.addAll(lastReleases(builds, forgotten, Newest::savedAtMs));
+    newest.addAll(
+        lastReleases(
+            builds, forgotten, debuts(builds, each -> each.notes().order(Milestone.SAVED))));
+    Map<Hash, Debut> dated = debuts(builds, Newest::savedAtMs);
+    // Nothing puts those with no date in order, so only a release that has one can follow them.
+    dated.replaceAll((build, debut) -> debut.atMs == 0 ? new Debut(0, true) : debut);
+    newest.addAll(lastReleases(builds, forgotten, dated));
     newest.addAll(last(builds, Milestone.NAMED));
     newest.addAll(last(builds, Milestone.SEEDED));
     newest.addAll(last(finished, Milestone.SEEDED));
@@ -96,20 +115,13 @@ final class Newest {
    * came after it. Each forgotten build may be one that looks new, so one more counts for each.
    */
   private static List<Hash> lastReleases(
-      List<Build> builds, Map<String, Integer> forgotten, ToLongFunction<Build> savedAt) {
-    Map<List<String>, Long> debuts = new HashMap<>();
-    Set<List<String>> returned = new HashSet<>();
-    for (Build build : builds) {
-      debuts.merge(releaseOf(build), savedAt.applyAsLong(build), Math::min);
-      if (build.epoch() > 0 || build.notes().order(Milestone.RETURNED) > 0) {
-        returned.add(releaseOf(build));
-      }
-    }
+      List<Build> builds, Map<String, Integer> forgotten, Map<Hash, Debut> debuts) {
+    Function<Build, Debut> debutOf = build -> requireNonNull(debuts.get(build.fingerprint()));
     List<Hash> last = new ArrayList<>();
     Lineages lineages = new Lineages(/* isOneService= */ false);
-    for (Build build : latestFirst(builds, each -> debuts.getOrDefault(releaseOf(each), 0L))) {
+    for (Build build : latestFirst(builds, each -> debutOf.apply(each).atMs)) {
       int places = 1 + forgotten.getOrDefault(Scope.ownerOf(build.fingerprint()), 0);
-      if (returned.contains(releaseOf(build))
+      if (debutOf.apply(build).mayBeOlder
           ? lineages.wouldKeep(build, places)
           : lineages.keeps(build, places)) {
         last.add(build.fingerprint());
@@ -118,10 +130,26 @@ final class Newest {
     return last;
   }
 
-  private static List<String> releaseOf(Build build) {
-    String code = build.notes().code();
-    return List.of(
-        Scope.ownerOf(build.fingerprint()), code.isEmpty() ? build.fingerprint().toString() : code);
+  private static Map<Hash, Debut> debuts(List<Build> builds, ToLongFunction<Build> savedAt) {
+    Map<Hash, Debut> debuts = new HashMap<>();
+    Map<String, Debut> ofReleases = new HashMap<>();
+    for (Build build : builds) {
+      boolean hasReturned = build.epoch() > 0 || build.notes().order(Milestone.RETURNED) > 0;
+      Debut own = new Debut(savedAt.applyAsLong(build), hasReturned);
+      debuts.put(build.fingerprint(), own);
+      releasesOf(build).forEach(release -> ofReleases.merge(release, own, Debut::and));
+    }
+    for (Build build : builds) {
+      for (String release : releasesOf(build)) {
+        debuts.merge(build.fingerprint(), requireNonNull(ofReleases.get(release)), Debut::and);
+      }
+    }
+    return debuts;
+  }
+
+  private static List<String> releasesOf(Build build) {
+    String owner = Scope.ownerOf(build.fingerprint());
+    return Release.of(build).keys().stream().map(owner::concat).toList();
   }
 
   private static List<Hash> last(List<Build> builds, Milestone milestone) {

@@ -1,13 +1,14 @@
 package fleetwarm.node.cli;
 
 import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.NodeStatus.Build;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Saves a build's pin, or its removal, on a majority. */
+/** Saves a pin, or its removal, in each build of a release. The nodes heed it for later ones. */
 abstract class PinCommand extends CacheCommand {
   @Command(
       name = "pin",
@@ -45,18 +46,28 @@ abstract class PinCommand extends CacheCommand {
   public Integer call() throws IOException, InterruptedException {
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = Survey.ofMajority(admin, wanted);
-      List<Build> builds = survey.findRelease(wanted);
-      for (Build build : pinned ? builds : Releases.withPinnedTwins(builds, survey.builds())) {
-        if (builds.contains(build) || !Releases.mayBeAnybodys(build)) {
-          change(build, survey, admin);
-        } else if (!Releases.hasOnlyAName(builds.get(0))) {
-          throw new IOException(
-              "the pin of %s still holds it; that build has no code yet and may be another service's, so unpin it by its fingerprint"
-                  .formatted(Survey.title(build)));
-        }
+      List<Build> builds = Releases.withTwins(survey.findRelease(wanted), survey.builds());
+      for (Build build : builds) {
+        change(build, survey, admin);
+      }
+      if (!pinned) {
+        unpinHolders(builds, survey, admin);
       }
     }
     return 0;
+  }
+
+  /** The pin of a build that may be of another release is not this command's to remove. */
+  private void unpinHolders(List<Build> unpinned, Survey survey, CacheAdmin admin)
+      throws IOException, InterruptedException {
+    for (Build holder : Releases.holdersOf(unpinned, survey.pinned())) {
+      if (!Release.of(holder).hasOnlyAName() || Releases.mayBeAnybodys(holder)) {
+        throw new IOException(
+            "the pin of %s still holds it; that build may be of another release too, so unpin it by its fingerprint"
+                .formatted(Survey.title(holder)));
+      }
+      change(holder, survey, admin);
+    }
   }
 
   private void change(Build build, Survey survey, CacheAdmin admin)

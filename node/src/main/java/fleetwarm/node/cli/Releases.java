@@ -1,11 +1,9 @@
 package fleetwarm.node.cli;
 
-import fleetwarm.protocol.BuildName;
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus.Build;
-import fleetwarm.protocol.Scope;
-import fleetwarm.protocol.Traits;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -13,91 +11,72 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One release is a build for each kind of processor, collector and heap that it runs with. */
+/** Sorts the builds of a survey by their {@link Release}s. */
 final class Releases {
   private Releases() {}
 
-  /** The same for a service's builds with one code and name. Any other build has its own. */
-  static String idOf(Build build) {
-    String code = build.notes().code();
-    if (Traits.isNamed(code)) {
-      return Scope.ownerOf(build.fingerprint()) + code;
-    }
-    return hasOnlyAName(build) ? idByName(build) : build.fingerprint().toString();
-  }
-
-  private static String idByName(Build build) {
-    return Scope.ownerOf(build.fingerprint()) + Traits.releaseNamed(build.notes().name());
-  }
-
-  /** Whether it has no code yet, and so may be of any release with its name. */
-  static boolean hasOnlyAName(Build build) {
-    return build.entries() == 0
-        && build.notes().code().isEmpty()
-        && !build.notes().name().isEmpty();
-  }
-
   /** Whether it has no code yet, and neither its key nor its name tells its service. */
   static boolean mayBeAnybodys(Build build) {
-    String name = build.notes().name();
-    String stem = BuildName.stemOf(name);
-    return hasOnlyAName(build)
-        && Scope.ownerOf(build.fingerprint()).isEmpty()
-        && (stem.isEmpty() || stem.equals(name));
+    return Release.of(build).hasOnlyAName()
+        && !Release.tellsService(build.fingerprint(), build.notes().name());
   }
 
-  /** Whether it is, or may be, of one of the releases with these ids. */
-  static boolean isOfAny(Build build, Set<String> ids) {
-    return ids.contains(idOf(build))
-        || (Traits.isNamed(build.notes().code()) && ids.contains(idByName(build)));
-  }
-
+  /** Whether all have the name, and one code under it by their digests. */
   static boolean areOne(List<Build> builds, String name) {
-    Build first = builds.get(0);
-    return !first.notes().code().isEmpty()
+    Release first = Release.of(builds.get(0));
+    return !first.code().isEmpty()
         && builds.stream()
             .allMatch(
-                build ->
-                    build.notes().names().contains(name)
-                        && build.notes().code().equals(first.notes().code())
-                        && build.service().equals(first.service()));
+                build -> build.notes().names().contains(name) && first.isThatOf(Release.of(build)));
   }
 
   /** The releases that have several of the wanted builds, each with those, by name. */
   static List<List<Build>> ofSeveral(Collection<Build> builds, Set<Hash> wanted) {
     return builds.stream()
         .filter(build -> wanted.contains(build.fingerprint()))
-        .collect(Collectors.groupingBy(Releases::idOf))
+        .collect(Collectors.groupingBy(build -> Release.of(build).id()))
         .values()
         .stream()
         .filter(release -> release.size() > 1)
-        .sorted(Comparator.comparing(release -> release.get(0).notes().name()))
+        .sorted(Comparator.comparing(Releases::titleOf))
         .toList();
   }
 
-  /** A pin holds all builds of its release, also those that came after it. */
-  static List<Build> withPinsShared(List<Build> builds) {
-    Set<String> pinned =
-        builds.stream()
-            .filter(build -> build.notes().pinned())
-            .map(Releases::idOf)
-            .collect(Collectors.toSet());
-    return pinned.isEmpty()
-        ? builds
-        : builds.stream().map(build -> isOfAny(build, pinned) ? pin(build) : build).toList();
+  static String titleOf(List<Build> release) {
+    Build first = release.get(0);
+    return first.notes().name().isEmpty()
+        ? "the code " + Release.of(first).code()
+        : first.notes().name();
   }
 
-  private static Build pin(Build build) {
+  /** The builds, in which all that one of the pinned holds are pinned too. */
+  static List<Build> withPinsShared(List<Build> builds, List<Build> pinned) {
+    List<Release> held = pinned.stream().map(Release::of).toList();
+    return held.isEmpty() ? builds : builds.stream().map(build -> share(held, build)).toList();
+  }
+
+  private static Build share(List<Release> held, Build build) {
     BuildNotes notes = build.notes();
-    return notes.pinned() ? build : build.with(notes.and(new BuildNotes(List.of(notes.pin()))));
+    Release release = Release.of(build);
+    return notes.pinned() || held.stream().noneMatch(each -> each.mayHold(release))
+        ? build
+        : build.with(notes.and(new BuildNotes(List.of(notes.pin()))));
   }
 
-  /** The chosen builds, and then those whose pins would hold them. */
-  static List<Build> withPinnedTwins(List<Build> chosen, List<Build> all) {
+  /** The chosen builds, and then all that are of their releases and of no other. */
+  static List<Build> withTwins(List<Build> chosen, List<Build> all) {
+    List<Release> releases = chosen.stream().map(Release::of).toList();
     Stream<Build> twins =
-        all.stream()
-            .filter(build -> build.notes().pinned() && !chosen.contains(build))
-            .filter(build -> chosen.stream().anyMatch(one -> isOfAny(one, Set.of(idOf(build)))));
-    return Stream.concat(chosen.stream(), twins).toList();
+        all.stream().filter(build -> releases.stream().anyMatch(Release.of(build)::isOnlyThatOf));
+    return Stream.concat(chosen.stream(), twins).distinct().toList();
+  }
+
+  /** Those of the pinned that are not chosen, and hold one that is. */
+  static List<Build> holdersOf(List<Build> chosen, List<Build> pinned) {
+    List<Release> releases = chosen.stream().map(Release::of).toList();
+    return pinned.stream()
+        .filter(build -> !chosen.contains(build))
+        .filter(build -> releases.stream().anyMatch(Release.of(build)::mayHold))
+        .toList();
   }
 }

@@ -2,17 +2,14 @@ package fleetwarm.node.cli;
 
 import fleetwarm.client.Address;
 import fleetwarm.client.admin.CacheAdmin;
-import fleetwarm.node.store.RevokedReleases;
-import fleetwarm.protocol.BuildName;
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
-import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
@@ -54,7 +51,7 @@ final class RevokeCommand extends CacheCommand {
       paramLabel = "BUILD",
       description =
           Survey.BUILD_HELP
-              + " A name means all of one program's builds that have it, and later ones of the same code.")
+              + " A name means all of one program's builds that have it, and later ones of the same code. A fingerprint means one build, or its whole release if that has no name.")
   String wanted = "";
 
   @Option(
@@ -94,13 +91,12 @@ final class RevokeCommand extends CacheCommand {
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
       Survey survey = survey(admin, wanted);
-      List<Build> builds = new ArrayList<>(buildsIn(survey));
+      RevokePlan plan = RevokePlan.of(survey, wanted);
+      List<Build> builds = new ArrayList<>(plan.builds());
       revoke(admin, builds, out);
       checkOldLifts(builds);
-      Set<Hash> standIns = standInsFor(builds);
-      Survey all = revokeReleases(admin, standIns, survey);
-      List<Build> missed =
-          all.builds().stream().filter(build -> isMissed(build, builds, standIns)).toList();
+      Survey all = revokeReleases(admin, plan.standIns(), survey);
+      List<Build> missed = plan.missedIn(all);
       revoke(admin, missed, out);
       builds.addAll(missed);
       tellOfUnknownCode(survey, builds, out);
@@ -113,6 +109,7 @@ final class RevokeCommand extends CacheCommand {
       check(count);
       checkRetiredTwins(admin, all, builds);
       checkTwinsWithManyNames(all, builds);
+      plan.checkLaterBuilds();
     }
     return 0;
   }
@@ -133,28 +130,6 @@ final class RevokeCommand extends CacheCommand {
     }
   }
 
-  /** The same main class makes builds one program's, unless their name is only a version. */
-  private List<Build> buildsIn(Survey survey) throws IOException {
-    NodeStatus.checkOneService(survey.named(wanted), wanted);
-    List<Build> builds = survey.meant(wanted);
-    long programs =
-        builds.stream()
-            .map(build -> build.notes().textOf(Note.Kind.PROGRAM))
-            .filter(main -> !main.isEmpty())
-            .distinct()
-            .count();
-    if (programs > 1 || !builds.stream().allMatch(this::isOfTheNamedService)) {
-      Survey.checkOneRelease(builds, wanted);
-    }
-    return builds;
-  }
-
-  private boolean isOfTheNamedService(Build build) {
-    return build.notes().names().contains(wanted)
-        && !Releases.mayBeAnybodys(build)
-        && !(Scope.ownerOf(build.fingerprint()).isEmpty() && BuildName.stemOf(wanted).isEmpty());
-  }
-
   private static void revoke(CacheAdmin admin, List<Build> builds, PrintWriter out)
       throws IOException, InterruptedException {
     for (Build build : builds) {
@@ -171,23 +146,11 @@ final class RevokeCommand extends CacheCommand {
 
   private void tellOfUnknownCode(Survey survey, List<Build> revoked, PrintWriter out) {
     for (Build build : survey.named(wanted)) {
-      if (!isAmong(revoked, build)) {
+      if (!RevokePlan.isAmong(revoked, build)) {
         out.printf(
             "kept %s, which has no code yet and may be another service's%n", Survey.title(build));
-      } else if (Releases.hasOnlyAName(build)) {
-        out.printf(
-            "%s has no code yet, so the nodes cannot tell its later builds%n", Survey.title(build));
       }
     }
-  }
-
-  /** Given a name, they stand for the later builds of the same code and name. */
-  private Set<Hash> standInsFor(List<Build> revoked) {
-    return revoked.stream()
-        .filter(build -> build.notes().names().contains(wanted))
-        .filter(build -> Traits.isNamed(build.notes().code()))
-        .map(build -> standIn(build, build.notes().code()))
-        .collect(Collectors.toSet());
   }
 
   /** Given a name, it returns a survey of all builds from after the stand-ins were revoked. */
@@ -204,25 +167,6 @@ final class RevokeCommand extends CacheCommand {
               + e.getMessage(),
           e);
     }
-  }
-
-  /** Whether the nodes may let it pass: it has come since the first survey, or is retired. */
-  private static boolean isMissed(Build build, List<Build> known, Set<Hash> standIns) {
-    return !isAmong(known, build)
-        && (standIns.contains(standIn(build, build.notes().code()))
-            || standIns.contains(standIn(build, formerCodeOf(build))));
-  }
-
-  private static boolean isAmong(List<Build> builds, Build build) {
-    return builds.stream().anyMatch(each -> each.fingerprint().equals(build.fingerprint()));
-  }
-
-  private static String formerCodeOf(Build build) {
-    return build.notes().textOf(Note.Kind.FORMER_CODE);
-  }
-
-  private static Hash standIn(Build build, String release) {
-    return RevokedReleases.standIn(build.fingerprint(), release);
   }
 
   private static void checkOldLifts(List<Build> builds) throws IOException {
@@ -300,9 +244,9 @@ final class RevokeCommand extends CacheCommand {
     Build named = revoked.get(0);
     String doubtful =
         survey.builds().stream()
-            .filter(build -> build.notes().names().size() >= BuildNotes.mostOf(Note.Kind.NAME))
+            .filter(build -> Release.of(build).mayHaveMoreNames())
             .filter(build -> !revoked.contains(build) && !build.notes().revoked())
-            .filter(build -> build.notes().code().equals(named.notes().code()))
+            .filter(build -> Release.of(build).code().equals(Release.of(named).code()))
             .filter(
                 build ->
                     Scope.ownerOf(build.fingerprint()).equals(Scope.ownerOf(named.fingerprint())))
@@ -319,9 +263,10 @@ final class RevokeCommand extends CacheCommand {
   /** A seeder may have given it the name again, and saved no code. */
   private boolean mayHaveHadTheName(Build retired) {
     List<String> names = retired.notes().names();
-    String code = formerCodeOf(retired);
-    return (names.isEmpty() || names.contains(wanted))
-        && (code.isEmpty() || code.endsWith(Traits.releaseNamed(wanted)));
+    List<String> former = retired.notes().formerReleases();
+    return former.stream().anyMatch(key -> key.endsWith(Traits.releaseNamed(wanted)))
+        || ((names.isEmpty() || names.contains(wanted))
+            && (former.isEmpty() || former.contains("")));
   }
 
   /** A retire drops a build's names, but takes no code out of its instances. */
@@ -333,7 +278,7 @@ final class RevokeCommand extends CacheCommand {
         survey.builds().stream()
             .filter(build -> Epochs.followsARetire(build.epoch()))
             .filter(build -> !build.notes().revoked())
-            .filter(build -> !isAmong(revoked, build) && mayHaveHadTheName(build))
+            .filter(build -> !RevokePlan.isAmong(revoked, build) && mayHaveHadTheName(build))
             .map(Build::fingerprint)
             .filter(fingerprint -> Scope.ownerOf(fingerprint).equals(owner))
             .collect(Collectors.toSet());

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
 import fleetwarm.client.admin.CacheAdmin;
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Repair;
@@ -116,7 +117,7 @@ final class SavingsCommand implements Callable<Integer> {
     return new Row(
         fingerprint.toString(),
         build.service(),
-        Releases.idOf(build),
+        Release.of(build).id(),
         build.notes().names(),
         savings.verdict(),
         build.notes().repair().stage().label(),
@@ -142,7 +143,7 @@ final class SavingsCommand implements Callable<Integer> {
             .toList();
     out.printf(
         "%s: %d of its %d builds are measured%n",
-        release.get(0).notes().name(), known.size(), release.size());
+        Releases.titleOf(release), known.size(), release.size());
     if (!known.isEmpty()) {
       print(
           out,

@@ -7,6 +7,7 @@ import com.google.gson.JsonObject;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.client.admin.CacheAdmin.NodeAnswer;
 import fleetwarm.node.serve.AutoSeeding;
+import fleetwarm.node.store.Release;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
@@ -209,7 +210,7 @@ final class StatusCommand extends CacheCommand {
       List<Fleet> parts = release.stream().map(build -> running.get(build.fingerprint())).toList();
       out.printf(
           "%s, in all its %d builds: %d of %d instances are warm%n",
-          release.get(0).notes().name(),
+          Releases.titleOf(release),
           parts.size(),
           parts.stream().mapToLong(Fleet::warm).sum(),
           parts.stream().mapToLong(Fleet::instances).sum());
@@ -296,7 +297,7 @@ final class StatusCommand extends CacheCommand {
           GSON.toJsonTree(build.notes().attachedTo().stream().map(Hash::toString).toList()));
       json.addProperty("seeded_percent", Progress.percentOf(build));
       json.addProperty("auto_seeding", AutoSeeding.of(build.notes()).label());
-      json.addProperty("release", Releases.idOf(build));
+      json.addProperty("release", Release.of(build).id());
       json.addProperty("pinned", build.notes().pinned());
       json.addProperty("revoked", build.notes().revoked());
       json.addProperty("repair", build.notes().repair().stage().label());

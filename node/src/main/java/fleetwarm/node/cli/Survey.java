@@ -4,6 +4,8 @@ import fleetwarm.client.Address;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.client.admin.CacheAdmin.NodeAnswer;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.Release;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
@@ -34,6 +36,7 @@ final class Survey {
 
   private final List<NodeAnswer> answers;
   private final List<Build> builds;
+  private final List<Build> pinned;
 
   Survey(List<NodeAnswer> answers) {
     this(answers, false);
@@ -41,7 +44,9 @@ final class Survey {
 
   private Survey(List<NodeAnswer> answers, boolean goesByMajority) {
     this.answers = answers;
-    builds = merge(goesByMajority ? epochsOfAMajority() : Map.of());
+    List<Build> merged = merge(goesByMajority ? epochsOfAMajority() : Map.of());
+    pinned = merged.stream().filter(build -> build.notes().pinned()).toList();
+    builds = Releases.withPinsShared(merged, pinned);
   }
 
   /** A build is in the epoch in which a majority still serves it, though another has retired it. */
@@ -175,6 +180,11 @@ final class Survey {
     return builds;
   }
 
+  /** Those with a pin of their own. */
+  List<Build> pinned() {
+    return pinned;
+  }
+
   private List<Build> merge(Map<Hash, Long> served) {
     Map<Hash, Build> merged = new HashMap<>();
     for (NodeStatus status : NodeStatus.ofOneCluster(statuses())) {
@@ -183,7 +193,8 @@ final class Survey {
               build -> build.epoch() <= served.getOrDefault(build.fingerprint(), Long.MAX_VALUE))
           .forEach(build -> merged.merge(build.fingerprint(), build, Build::and));
     }
-    return Releases.withPinsShared(List.copyOf(merged.values())).stream()
+    return merged.values().stream()
+        .filter(build -> !StandIns.include(build.fingerprint())) // Nodes of cd585b2e list them.
         .sorted(
             Comparator.comparingLong(Build::lastSeenInUseEpochMs)
                 .thenComparingLong(build -> build.notes().lastNamedAtS())
@@ -261,7 +272,7 @@ final class Survey {
   }
 
   private static boolean hasOnly(String name, Build build) {
-    return Releases.hasOnlyAName(build) && build.notes().name().equals(name);
+    return Release.of(build).hasOnlyAName() && build.notes().name().equals(name);
   }
 
   static void checkOneRelease(List<Build> matches, String wanted) {

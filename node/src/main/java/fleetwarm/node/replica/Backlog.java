@@ -4,6 +4,7 @@ import fleetwarm.node.replica.PeerMessage.LogPage;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.LastingRevocations;
 import fleetwarm.node.store.LogRecord;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Hash;
 import java.util.ArrayDeque;
@@ -179,12 +180,17 @@ final class Backlog {
     return found;
   }
 
+  /**
+   * A read waits only for the entries of its own build, and must know whether that build's release
+   * is revoked. So a stand-in's revocation is stored as soon as its name is read.
+   */
   private boolean lacks(Wanted wanted) {
-    if (!store.isCurrent(wanted.build())) {
-      LastingRevocations.passOver(wanted.build().fingerprint(), wanted.name(), store);
-      return false;
+    Hash fingerprint = wanted.build().fingerprint();
+    boolean isCurrent = store.isCurrent(wanted.build());
+    if (!isCurrent || StandIns.include(fingerprint)) {
+      LastingRevocations.takeByName(fingerprint, wanted.name(), store);
     }
-    return !store.hasEntry(wanted.build(), wanted.name());
+    return isCurrent && !store.hasEntry(wanted.build(), wanted.name());
   }
 
   void clear() {

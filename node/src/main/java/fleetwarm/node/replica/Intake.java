@@ -2,7 +2,7 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
-import fleetwarm.node.store.RevokedReleases;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -37,7 +37,7 @@ final class Intake {
   /** So many entries of a build's pins and revocations are taken past every limit. */
   private static final int FREE_LATCH_ENTRIES = 2_048;
 
-  /** The {@link RevokedReleases} count as one build for that. */
+  /** The {@link StandIns} count as one build for that. */
   private static final BuildId ALL_STAND_INS = new BuildId(Hash.wrap(new byte[Hash.BYTES]), 0);
 
   /** How many of those each build has had since there was last room for a note of it. */
@@ -109,7 +109,7 @@ final class Intake {
         (lacking.isEmpty() || freeBytes > NOTE_RESERVE_BYTES)
             && quotas.whyServiceIsFull(serviceBytes - NOTE_RESERVE_BYTES, fingerprint) == null;
     boolean fits = why == null || (hasNoteRoom && entries.stream().allMatch(Note::isTiny));
-    BuildId payer = RevokedReleases.isStandIn(fingerprint) ? ALL_STAND_INS : build.id();
+    BuildId payer = StandIns.include(fingerprint) ? ALL_STAND_INS : build.id();
     int latches = freeLatches.getOrDefault(payer, 0) + lacking.size();
     boolean isFree =
         latches <= FREE_LATCH_ENTRIES
@@ -128,10 +128,10 @@ final class Intake {
     return null;
   }
 
-  /** Such entries are small, and they make no new build. */
+  /** Such entries are small, and they make no new build. A retired one has its record. */
   private static boolean isOperatorsWord(Entry entry, Holding build) {
     return (Note.isLatch(entry) || Note.Kind.of(entry.label().routine()) == Note.Kind.TICKET)
-        && (build.bytes() > 0 || RevokedReleases.isStandIn(build.id().fingerprint()));
+        && (build.lastSequence() > 0 || StandIns.include(build.id().fingerprint()));
   }
 
   private static Refused full(String why) {

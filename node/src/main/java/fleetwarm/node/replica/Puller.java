@@ -11,6 +11,7 @@ import fleetwarm.node.replica.PeerMessage.ReadLog;
 import fleetwarm.node.replica.PeerMessage.Several;
 import fleetwarm.node.replica.PeerMessage.Values;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
@@ -288,7 +289,9 @@ final class Puller {
 
   /** Notes are few and tiny, and an operator needs them to make room. */
   private boolean hasRoom(Load load, long bytes) {
-    return load.entries.stream().allMatch(Note::isTiny) || store.hasRoomFor(bytes);
+    return load.entries.stream().allMatch(Note::isTiny)
+        || StandIns.include(load.build.fingerprint())
+        || store.hasRoomFor(bytes);
   }
 
   /**

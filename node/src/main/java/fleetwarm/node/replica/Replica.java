@@ -2,7 +2,7 @@ package fleetwarm.node.replica;
 
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.LastingRevocations;
-import fleetwarm.node.store.RevokedReleases;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
@@ -220,13 +220,13 @@ public final class Replica {
           new Refused(Reason.INVALID, "this unpin is of another cluster, or an earlier release"));
     } else if (Revocation.isAllOf(publish)) {
       revoke(publish, reply);
-    } else if (RevokedReleases.isStandIn(publish.fingerprint())) {
+    } else if (StandIns.include(publish.fingerprint())) {
       reply.accept(new Refused(Reason.INVALID, "that is not a build, and can only be revoked"));
-    } else if (retirements.holds(publish.fingerprint())) {
+    } else if (heldBuilds().contains(publish.fingerprint())) {
       reply.accept(new Refused(Reason.BUSY, "the members are voting on retiring the build"));
     } else {
       store.recheck(); // It may have all the entries already.
-      intake.publish(RevokedReleases.applyTo(publish, store), this::receipt, whileServing(reply));
+      intake.publish(publish, this::receipt, whileServing(reply));
     }
   }
 
@@ -238,6 +238,11 @@ public final class Replica {
         new Request.Publish(asked.fingerprint(), epoch, asked.entries(), asked.chunks()),
         stored -> receipt(asked.epoch()),
         whileServing(reply));
+  }
+
+  /** The builds that this node holds for a retire, or has voted on. */
+  public List<Hash> heldBuilds() {
+    return retirements.heldBuilds();
   }
 
   /** Whether the build has its {@link Revocation}, and so stays revoked through a retire. */

@@ -67,10 +67,13 @@ final class Retirements {
     stakes.all().forEach(vote -> terms.put(vote.attempt(), new Terms(host.newId(), 0, 0)));
   }
 
-  /** Whether no publish of the build may be acknowledged. */
-  boolean holds(Hash fingerprint) {
-    BuildId build = store.build(fingerprint).id();
-    return stakes.all().stream().anyMatch(stake -> stake.build().equals(build));
+  /** Those of which no publish may be acknowledged. */
+  List<Hash> heldBuilds() {
+    return stakes.all().stream()
+        .map(Stake::build)
+        .filter(store::isCurrent)
+        .map(BuildId::fingerprint)
+        .toList();
   }
 
   /** Takes the step, and returns the token of this node's stake. */

@@ -6,11 +6,11 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Latches;
 import fleetwarm.node.store.Listing;
+import fleetwarm.node.store.Release;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Milestone;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Traits;
@@ -40,10 +40,12 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
 
   private static final int NOTE_BYTES = 12;
 
-  private static final Note WAS_RETIRED = new Note(Note.Kind.ORDER, Milestone.RETURNED.name(), 1);
-
   Hash fingerprint() {
     return held.id().fingerprint();
+  }
+
+  Release release() {
+    return Release.of(status(0, 0));
   }
 
   NodeStatus.Build status(long lastUsedMs, long lastSeenInUseMs) {
@@ -61,17 +63,16 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
     BuildId id = build.id();
     List<Note> notes = new ArrayList<>();
     long code = build.entries();
+    long firstNamedAtS = 0;
     for (String routine : shelf.listed(id, ROUTINES)) {
       List<Listing> listings = shelf.listings(id, routine);
       code -= listings.size();
-      notes.addAll(decode(shelf, id, Objects.requireNonNull(Note.Kind.of(routine)), listings));
+      Note.Kind kind = Objects.requireNonNull(Note.Kind.of(routine));
+      notes.addAll(decode(shelf, id, kind, listings));
+      firstNamedAtS = kind == Note.Kind.NAME ? earliest(listings) : firstNamedAtS;
     }
-    String former = code > 0 ? null : RetiredReleases.formerCodeOf(shelf, id.fingerprint());
-    if (former != null) {
-      notes.add(WAS_RETIRED);
-      if (Traits.isNamed(former)) {
-        notes.add(new Note(Note.Kind.FORMER_CODE, former, 0));
-      }
+    if (code > 0 && firstNamedAtS > 0) {
+      dateByName(notes, firstNamedAtS);
     }
     BuildNotes kept = new BuildNotes(notes);
     long bytes =
@@ -79,6 +80,31 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
             .mapToLong(note -> NOTE_BYTES + (long) note.text().getBytes(UTF_8).length)
             .sum();
     return new BuildRecord(build, Math.max(0, code), kept, BUILD_BYTES + bytes);
+  }
+
+  private static long earliest(List<Listing> listings) {
+    return listings.stream().mapToLong(Listing::hotness).min().orElse(0);
+  }
+
+  /** If no traits date the first code, the first name does. A rollback gives only a later one. */
+  private static void dateByName(List<Note> notes, long atS) {
+    if (notes.stream().noneMatch(note -> note.kind() == Note.Kind.PROGRAM)) {
+      notes.add(new Note(Note.Kind.PROGRAM, "", 0));
+    }
+    notes.replaceAll(
+        note ->
+            note.kind() == Note.Kind.PROGRAM && note.number() == 0
+                ? new Note(Note.Kind.PROGRAM, note.text(), atS)
+                : note);
+  }
+
+  /** See {@link Release#standIns}. It is cheaper than the build's record. */
+  static List<Hash> readStandIns(Shelf shelf, Holding build) {
+    List<Note> notes = new ArrayList<>();
+    for (Note.Kind kind : List.of(Note.Kind.NAME, Note.Kind.TRAITS)) {
+      notes.addAll(decode(shelf, build.id(), kind, shelf.listings(build.id(), kind.routine())));
+    }
+    return new BuildRecord(build, 0, new BuildNotes(notes), 0).release().standIns();
   }
 
   /** It reads no text, and so takes little memory. */
@@ -105,12 +131,9 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
     if (kind == Note.Kind.SERVICE) {
       notes.addAll(Stamps.notesOf(listings));
     } else if (kind == Note.Kind.TRAITS) {
-      long firstAtS = listings.stream().mapToLong(Listing::hotness).min().orElse(0);
+      long firstAtS = earliest(listings);
       for (Traits traits : traitsIn(shelf, id, listings)) {
         notes.addAll(derivedFrom(traits, firstAtS));
-        if (RetiredReleases.have(shelf, id.fingerprint(), traits)) {
-          notes.add(WAS_RETIRED);
-        }
       }
     }
     return notes;

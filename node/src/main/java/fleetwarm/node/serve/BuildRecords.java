@@ -1,8 +1,8 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.store.Holding;
-import fleetwarm.node.store.RevokedReleases;
 import fleetwarm.node.store.Shelf;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Request;
@@ -90,7 +90,7 @@ final class BuildRecords {
   }
 
   private static boolean isListed(Holding build) {
-    return !RevokedReleases.isStandIn(build.id().fingerprint());
+    return !StandIns.include(build.id().fingerprint());
   }
 
   /** For a caller that asks for pages if any is left out, so all services together get little. */

@@ -4,6 +4,7 @@ import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Latches;
+import fleetwarm.node.store.Release;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Epochs;
@@ -12,16 +13,19 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Request.Follow;
 import fleetwarm.protocol.Scope;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * Keeps a revoked build's code from its followers, and tells them why. A revocation is a note, so
  * an answer that has all saved entries knows of it. It is looked up as each answer or heartbeat
- * leaves: in the feed it would come after the code. Any thread may call it.
+ * leaves: in the feed it would come after the code. A build is revoked too if the stand-in of its
+ * {@link Release} is, whichever of the two came first. Any thread may call it.
  */
 final class Revocations {
   private static final Answer JUST_RETIRED =
@@ -33,13 +37,25 @@ final class Revocations {
     RETIRED
   }
 
-  private record Reading(Holding build, boolean isRevoked) {}
+  private record Reading(Holding build, boolean isRevoked, List<Hash> standIns) {}
 
   private final Shelf shelf;
+  private final Consumer<Hash> onFound;
   private final Map<Hash, Reading> readings = new ConcurrentHashMap<>();
 
-  Revocations(Shelf shelf) {
+  /**
+   * {@code onFound} is told of a build that only its release revokes. Store its own revocation
+   * then, for the nodes of earlier releases, and since a retire drops what tells its release.
+   */
+  Revocations(Shelf shelf, Consumer<Hash> onFound) {
     this.shelf = shelf;
+    this.onFound = onFound;
+  }
+
+  /** The same as {@link #has} for a build whose record is at hand. */
+  boolean cover(BuildRecord build) {
+    return build.notes().revoked()
+        || (build.release().standIns().stream().anyMatch(this::has) && has(build.fingerprint()));
   }
 
   boolean has(Hash fingerprint) {
@@ -57,13 +73,19 @@ final class Revocations {
     }
     Reading reading = readings.get(id.fingerprint());
     if (reading == null || !reading.build.equals(build)) {
-      long highest = Latches.highest(shelf, id, Note.Kind.REVOKED);
+      boolean isRevoked = Latches.highest(shelf, id, Note.Kind.REVOKED) % 2 == 1;
+      List<Hash> standIns = isRevoked ? List.of() : BuildRecord.readStandIns(shelf, build);
       // A retire may have emptied the listings since the build was read.
-      if (highest == 0 && !shelf.hasEntries(id)) {
+      if (!isRevoked && !shelf.hasEntries(id)) {
         return State.RETIRED;
       }
-      reading = new Reading(build, highest % 2 == 1);
+      reading = new Reading(build, isRevoked, standIns);
       readings.put(id.fingerprint(), reading);
+    }
+    if (reading.standIns.stream().anyMatch(this::has)) {
+      reading = new Reading(build, /* isRevoked= */ true, List.of());
+      readings.put(id.fingerprint(), reading);
+      onFound.accept(id.fingerprint());
     }
     return reading.isRevoked ? State.REVOKED : State.ALLOWED;
   }

@@ -10,10 +10,13 @@ import fleetwarm.node.replica.Standing;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.savings.Measurements;
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.LastingRevocations;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Followers;
@@ -62,6 +65,7 @@ public final class Service {
   private final PackStocker stocker;
   private final BuildRecords records;
   private final Revocations revocations;
+  private final Pins pins;
   private final Elections elections;
   private final Forebears forebears;
   private final ConfirmationBook confirmations = new ConfirmationBook();
@@ -90,11 +94,15 @@ public final class Service {
     context
         .replica()
         .withStore(store -> store.onDrop(build -> RetiredReleases.add(store, records.of(build))));
-    revocations = new Revocations(context.shelf());
+    revocations =
+        new Revocations(
+            context.shelf(),
+            build -> context.replica().withStore(store -> LastingRevocations.put(build, store)));
     readings = new Readings(context.workers(), MAX_READINGS, context.log());
     hints = new Readings(context.bulk(), MAX_FETCHES, context.log());
     scrapes = new Readings(context.workers(), MAX_SCRAPES, context.log());
     relayed = new Readings(context.workers(), MAX_FETCHES, context.log());
+    pins = new Pins(context, records, readings);
     repairs = new Repairs(context, measurements, wallClock);
     elections = new Elections(context, revocations, readings, records, repairs);
     forebears = new Forebears(context.shelf(), records);
@@ -227,7 +235,8 @@ public final class Service {
               Reason.INVALID,
               "a retire would end this revocation of an earlier release; run the nodes' 'retire'"));
     } else {
-      replica.retire(retire, held -> status(records.of(held)), reply::answer);
+      replica.retire(
+          retire, held -> status(records.of(held)), answer -> pins.share(retire, answer, reply));
     }
   }
 
@@ -361,7 +370,7 @@ public final class Service {
           reply.answer(answer);
         };
     if (!hasCode(publish)) {
-      store(publish, reply.scope(), 0, then);
+      pins.whenCurrent(publish, () -> store(publish, reply.scope(), 0, then), then);
       return;
     }
     long bytes =
@@ -397,7 +406,9 @@ public final class Service {
       then.accept(invalid(e));
       return;
     }
-    if (publish.entries().stream().allMatch(Note::isTiny)
+    if (pins.meetsARetire(publish, replica)) {
+      then.accept(Pins.TWIN_IS_HELD);
+    } else if (publish.entries().stream().allMatch(Note::isTiny)
         || !(replica.isRevokedForGood(publish.fingerprint())
             || revocations.has(publish.fingerprint()))) {
       replica.publish(stamped, then);
@@ -550,9 +561,15 @@ public final class Service {
 
   private NodeStatus.Build status(BuildRecord record) {
     Holding build = record.held();
-    return build.bytes() == 0
-        ? record.status(0, 0)
-        : record.status(usage.lastUsedAnywhereMs(build), usage.lastSeenInUseMs(build));
+    NodeStatus.Build own =
+        build.bytes() == 0
+            ? record.status(0, 0)
+            : record.status(usage.lastUsedAnywhereMs(build), usage.lastSeenInUseMs(build));
+    List<Note> ofRelease = RetiredReleases.notesOn(record, context.shelf());
+    if (!record.notes().revoked() && revocations.cover(record)) {
+      ofRelease.add(Revocation.NOTE);
+    }
+    return ofRelease.isEmpty() ? own : own.with(own.notes().and(new BuildNotes(ofRelease)));
   }
 
   public Gauges gauges() {
@@ -567,7 +584,10 @@ public final class Service {
         Followers.groups(attendance.followers(context.nowMs())),
         attendance.services(),
         measurements.savings(Scope.ALL),
-        context.shelf().builds().stream().map(this::sizeOf).toList());
+        context.shelf().builds().stream()
+            .filter(build -> !StandIns.include(build.id().fingerprint()))
+            .map(this::sizeOf)
+            .toList());
   }
 
   private Gauges.Size sizeOf(Holding build) {

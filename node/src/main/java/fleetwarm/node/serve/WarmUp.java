@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.StandIns;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,7 +51,7 @@ final class WarmUp {
 
   private List<Holding> latest(ToLongFunction<Holding> age) {
     return context.shelf().builds().stream()
-        .filter(build -> build.entries() > 0)
+        .filter(build -> build.entries() > 0 && !StandIns.include(build.id().fingerprint()))
         .sorted(Comparator.comparingLong(age).reversed())
         .limit(BUILDS)
         .toList();

@@ -20,11 +20,15 @@ public final class LastingRevocations {
     return store.hasEntry(build, Revocation.entryOf(build.fingerprint()).name());
   }
 
-  /** Takes a name from a peer's log that is not pulled, as its epoch has ended here. */
-  public static void passOver(Hash fingerprint, Hash name, Store store) {
+  /** Stores the build's revocation if this name from a peer's log is that, in whichever epoch. */
+  public static void takeByName(Hash fingerprint, Hash name, Store store) {
     if (name.equals(Revocation.entryOf(fingerprint).name())) {
-      store.putNote(store.build(fingerprint).id(), Revocation.NOTE);
+      put(fingerprint, store);
     }
+  }
+
+  public static void put(Hash fingerprint, Store store) {
+    store.putNote(store.build(fingerprint).id(), Revocation.NOTE);
   }
 
   /** The notes of an ending epoch that go into the next. */

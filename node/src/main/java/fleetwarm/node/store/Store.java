@@ -238,8 +238,10 @@ public final class Store {
     recent.notePut(item);
     open.namesOf(item.build());
     Hash fingerprint = item.build().fingerprint();
-    builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, value.length));
-    count(item.build(), value.length);
+    // No retire frees what the nodes keep of retires, so no quota counts it.
+    int size = StandIns.isABook(fingerprint) ? 0 : value.length;
+    builds.put(fingerprint, build(fingerprint).plus(item.isEntry() ? 1 : 0, size));
+    count(item.build(), size);
   }
 
   private void count(BuildId build, long moreBytes) {

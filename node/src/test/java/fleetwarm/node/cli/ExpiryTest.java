@@ -136,6 +136,18 @@ class ExpiryTest {
     assertThat(expired("* unused-for 2d")).containsExactly(between.toString());
   }
 
+  @Test
+  void choose_rollbackAmongBuildsWithNoStampOrDate_sparesAllUntilANewRelease() throws IOException {
+    Note oldCode = new Note(Note.Kind.CODE, "old", 1);
+    add("pay", 0, 0, "", oldCode, savedAtS(90), firstSaved(90_000));
+    add("pay", 1, 0, "", oldCode, savedAtS(0));
+    add("pay", 9, 0, "", new Note(Note.Kind.CODE, "newest", 1), savedAtS(0));
+    assertThat(expired("* unused-for 2d")).isEmpty();
+
+    add("pay", 0, 0, "", new Note(Note.Kind.CODE, "new", 1), savedAtS(99), firstSaved(99_000));
+    assertThat(expired("* unused-for 2d")).containsExactly(builds.get(2).fingerprint().toString());
+  }
+
   private static Note savedAtS(long atS) {
     return new Note(Note.Kind.PROGRAM, "Main", atS);
   }

@@ -76,6 +76,16 @@ class LineagesTest {
   }
 
   @Test
+  void keeps_oneKeyAndAFrameworksLauncher_tellsProgramsByTheirNames() {
+    String quarkus = "io.quarkus.bootstrap.runner.QuarkusEntryPoint";
+    assertThat(keeps("pay", 1, quarkus, "team/worker:2")).isTrue();
+    assertThat(keeps("pay", 1, quarkus, "team/server:2")).isTrue();
+    assertThat(keeps("pay", 1, quarkus, "team/server:1")).isFalse();
+    assertThat(keeps("pay", 1, quarkus, "v2")).isTrue();
+    assertThat(keeps("pay", 1, quarkus, "v1")).isTrue();
+  }
+
+  @Test
   void keeps_containersWhoseNamesAreOnlyVersions_sparesAll() {
     assertThat(keeps("", 1, "org.apache.catalina.startup.Bootstrap", "v2")).isTrue();
     assertThat(keeps("", 1, "org.apache.catalina.startup.Bootstrap", "v1")).isTrue();

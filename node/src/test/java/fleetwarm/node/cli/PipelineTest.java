@@ -17,7 +17,7 @@ import fleetwarm.node.TestInstance;
 import fleetwarm.node.cli.CommandsTest.Result;
 import fleetwarm.node.replica.Quotas;
 import fleetwarm.node.replica.Standing;
-import fleetwarm.node.store.RevokedReleases;
+import fleetwarm.node.store.StandIns;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
@@ -28,6 +28,7 @@ import fleetwarm.protocol.Stance;
 import fleetwarm.protocol.Traits;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -412,7 +413,7 @@ class PipelineTest {
     assertThat(isRevokedOnceSaved(2, "bad", "main")).isTrue();
     assertThat(isRevokedOnceSaved(3, "mended", "main")).isFalse();
     assertThat(isRevokedOnceSaved(4, "bad", "next")).isFalse();
-    assertThat(builds()).noneMatch(build -> RevokedReleases.isStandIn(build.fingerprint()));
+    assertThat(builds()).noneMatch(build -> StandIns.include(build.fingerprint()));
   }
 
   @Test
@@ -459,10 +460,93 @@ class PipelineTest {
   void revoke_releaseWithNoCodeYet_takesNoOtherCode() throws Exception {
     cluster.startAll();
     ran(BUILD, BEGUN);
-    assertThat(run("revoke", "--expect=0", "main").out())
-        .contains("revoked " + BUILD, "cannot tell its later builds");
+    Result result = run("revoke", "--expect=0", "main");
+    assertThat(result.out()).contains("revoked " + BUILD);
+    assertThat(result.err()).contains("covers no later builds");
+    assertThat(result.status()).isEqualTo(1);
 
     assertThat(isRevokedOnceSaved(2, "mended", "main")).isFalse();
+  }
+
+  @Test
+  void revoke_versionWithNoCodeYet_coversEveryLaterBuildOfThatName() throws Exception {
+    cluster.startAll();
+    name(1, "pay-1.4");
+    assertThat(run("revoke", "--expect=0", "pay-1.4").status()).isZero();
+
+    assertThat(isRevokedOnceSaved(2, "any", "pay-1.4")).isTrue();
+    assertThat(isRevokedOnceSaved(3, "any", "pay-1.5")).isFalse();
+  }
+
+  @Test
+  void revoke_releaseWithNoName_coversItsLaterBuildsButNoNamedOnes() throws Exception {
+    cluster.startAll();
+    saveTraits(1, Map.of(Traits.CODE, "bad"));
+    assertThat(run("revoke", "--expect=0", kind(1).toString()).status()).isZero();
+
+    assertThat(saveTraits(2, Map.of(Traits.CODE, "bad"))).isTrue();
+    assertThat(saveTraits(3, Map.of(Traits.CODE, "mended"))).isFalse();
+    assertThat(isRevokedOnceSaved(4, "bad", "next")).isFalse();
+  }
+
+  @Test
+  void revoke_branchWithSeveralCodes_isRefused() throws Exception {
+    cluster.startAll();
+    isRevokedOnceSaved(1, "pay", "main");
+    isRevokedOnceSaved(2, "shop", "main");
+
+    assertThat(run("revoke", "--expect=0", "main").err()).contains("fits several builds");
+    assertThat(builds()).noneMatch(build -> build.notes().revoked());
+  }
+
+  @Test
+  void revoke_byName_coversALaterBuildWhoseFirstEntryIsLarge() throws Exception {
+    cluster.startAll();
+    assertThat(isRevokedOnceSaved(1, "bad", "main")).isFalse();
+    assertThat(run("revoke", "--expect=0", "main").status()).isZero();
+
+    try (CacheClient later = CacheClient.startWithoutReceiving(ofRelease(2, "bad"));
+        CacheAdmin admin = cluster.admin()) {
+      assertThat(later.publish("r", 1, new byte[3 << 19], List.of()).await(PATIENCE_MS))
+          .isIn(Publication.State.SAVED, Publication.State.REFUSED);
+      assertThatThrownBy(() -> admin.fetch(kind(2), "r", "")).hasMessageContaining("revoked");
+    }
+  }
+
+  @Test
+  void retire_byAToolThatKnowsNoReleases_isToldOfATwinsPin() throws Exception {
+    cluster.startAll();
+    saveRelease(1, "good");
+    assertThat(run("pin", "main").status()).isZero();
+    saveRelease(2, "good");
+
+    try (CacheAdmin admin = cluster.admin()) {
+      assertThatThrownBy(() -> admin.retire(kind(2))).hasMessage("is pinned");
+      assertThat(run("unpin", kind(1).toString()).status()).isZero();
+      assertThat(admin.retire(kind(2))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void expire_rollbackAmongBuildsWithNoTraits_sparesTheNewest() throws Exception {
+    cluster.startAll();
+    try (CacheAdmin admin = cluster.admin()) {
+      for (int version : List.of(1, 2, 3, 1)) {
+        try (CacheClient client =
+            CacheClient.startWithoutReceiving(
+                new CacheClient.Config(cluster.addresses(), cluster.key, kind(version), ""))) {
+          client.publish("r", 1, new byte[1], List.of());
+          assertThat(client.save(PATIENCE_MS)).isEmpty();
+        }
+        long atS = builds().stream().mapToLong(each -> each.notes().lastNamedAtS()).max().orElse(0);
+        admin.save(kind(version), new Note(Note.Kind.NAME, "pay-" + version, atS + 1));
+      }
+    }
+    Path policy = Files.writeString(folder.resolve("policy"), "* unused-for 0s");
+
+    assertThat(run("expire", "--policy=" + policy, "--dry-run").out())
+        .containsOnlyOnce("would retire")
+        .contains("(pay-2)");
   }
 
   @Test
@@ -675,10 +759,14 @@ class PipelineTest {
   }
 
   private boolean isRevokedOnceSaved(int kind, String code, String name) throws Exception {
-    Traits traits = Traits.of(Map.of(Traits.CODE, code, Traits.NAME, name));
+    name(kind, name);
+    return saveTraits(kind, Map.of(Traits.CODE, code, Traits.NAME, name));
+  }
+
+  /** Returns whether the build is revoked then. */
+  private boolean saveTraits(int kind, Map<String, String> traits) throws Exception {
     try (CacheAdmin admin = cluster.admin()) {
-      admin.save(kind(kind), new Note(Note.Kind.NAME, name, 1));
-      admin.save(kind(kind), new Note(Note.Kind.TRAITS, traits.text(), 1));
+      admin.save(kind(kind), new Note(Note.Kind.TRAITS, Traits.of(traits).text(), 1));
     }
     return builds().stream()
         .anyMatch(build -> build.fingerprint().equals(kind(kind)) && build.notes().revoked());

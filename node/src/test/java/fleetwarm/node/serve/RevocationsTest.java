@@ -91,7 +91,7 @@ class RevocationsTest {
         (Reply)
             Proxy.newProxyInstance(
                 Reply.class.getClassLoader(), new Class<?>[] {Reply.class}, listener);
-    return new Revocations(store.shelf())
+    return new Revocations(store.shelf(), build -> {})
         .guard(new Request.Follow(BUILD.fingerprint(), "", Cursor.START, 0), reply);
   }
 }
