@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 final class SimReply implements Reply {
   boolean abandoned;
   boolean ended;
+  Scope scope = Scope.ALL;
   Runnable onHeartbeat = () -> {};
 
   private final BiConsumer<Answer, Stretch> onEnd;
@@ -25,7 +26,7 @@ final class SimReply implements Reply {
 
   @Override
   public Scope scope() {
-    return Scope.ALL;
+    return scope;
   }
 
   @Override
