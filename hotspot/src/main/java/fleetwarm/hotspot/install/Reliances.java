@@ -72,7 +72,7 @@ public final class Reliances {
    * Assembles a function for a thread in the VM. It takes a reliance, and returns once no frame
    * runs code that has it.
    *
-   * <p>It counts as a redefinition, so that all verdicts are dropped. An install reads that count
+   * <p>It raises {@link Vm#DISCARDS}, so that all verdicts are dropped. An install reads that count
    * under the same lock, and so either fails or has its code in place by then.
    */
   public static long discarder() {
@@ -83,9 +83,8 @@ public final class Reliances {
   static long discarder(long picks) {
     Procedure p = new Procedure();
     Word hierarchy = p.valueOf(Unexported.COMPILE_LOCK);
-    Word count = Word.of(Vm.REDEFINITIONS);
     p.call(InstallProcedure.LOCK, hierarchy);
-    p.store(count, 0, p.add(p.load(count, 0), 1));
+    OvertakenCompiles.countDiscard(p);
     p.call(InstallProcedure.UNLOCK, hierarchy);
 
     Word visitor = p.buffer(VISITOR_SCOPE + SCOPE_BYTES);

@@ -77,6 +77,10 @@ public class CommonHooks {
       Unexported.METHOD_BUILD_METHOD_COUNTERS
           + " _ZN18InterpreterRuntime21build_method_countersE"
           + " _ZN8ciMethod22ensure_method_countersE";
+  public static final String LAST_CHECK_OF_COMPILE =
+      "_ZN12Dependencies21validate_dependenciesEP11CompileTaskPPc"
+          + " _ZN5ciEnv34validate_compile_task_dependenciesE"
+          + " <_ZN5ciEnv15register_methodE";
 
   // For the package record.
   public static final String CLASS_BASE_WIDE =
@@ -168,6 +172,18 @@ public class CommonHooks {
       "_ZN7Compile14call_generatorEP8ciMethodibP8JVMStatebfP7ciKlassb" + " _ZN5Parse7do_callE";
 
   // For the package vm.
+  public static final String FAULT_OF_INTERPRETER =
+      "_ZN14Deoptimization35update_method_data_from_interpreterEP10MethodDataii"
+          + " _ZN18InterpreterRuntime15note_trap_innerE"
+          + " <_ZN18InterpreterRuntime9note_trapE"
+          + " <_ZN18InterpreterRuntime16create_exceptionE"
+          + " <_ZN18InterpreterRuntime22create_klass_exceptionE"
+          + " <_ZN18InterpreterRuntime24throw_ClassCastExceptionE"
+          + " <_ZN18InterpreterRuntime36throw_ArrayIndexOutOfBoundsExceptionE";
+  public static final String COUNTED_TRAP =
+      "_ZN14Deoptimization24query_update_method_dataE*"
+          + " _ZN14Deoptimization19uncommon_trap_innerE"
+          + " <_ZN14Deoptimization13uncommon_trapE";
   public static final String CLASS_DEFINITION =
       "_ZL23jvm_define_class_commonPKcP8_jobjectPKaiS2_S0_P10JavaThread"
           + " JVM_DefineClassWithSource";

@@ -174,7 +174,7 @@ final class Hooks {
     Parts.copyTables(p, trace, code);
     copy(p, trace, Image.MAPS, maps, p.load(maps, VmTables.offset("ImmutableOopMapSet::_size"), 4));
     p.store(trace, Trace.CODE_ADDRESS, code);
-    p.store(trace, Trace.REDEFINITIONS, p.load(Word.of(Vm.REDEFINITIONS), 0));
+    p.store(trace, Trace.REDEFINITIONS, Vm.redefinitionsSoFar(p));
     p.store(trace, Trace.REFERENCE_COUNT, Word.ZERO);
     noteTable(p, trace, code);
     noteConstants(p, trace);

@@ -63,7 +63,7 @@ final class Pins {
     VmProcedure vm = new VmProcedure();
     Procedure p = vm.code;
     Label stale = p.label();
-    p.jumpIf(p.load(Word.of(Vm.REDEFINITIONS), 0), Test.UNEQUAL, vm.b, stale);
+    p.jumpIf(Vm.redefinitionsSoFar(p), Test.UNEQUAL, vm.b, stale);
     Word klass = p.load(p.load(vm.one, 0), VmClass.KLASS);
     p.call(Unexported.CONSTANT_POOL_HANDLE_NEW, vm.a, vm.handleOf(p.load(klass, VmClass.POOL)));
     vm.give(p.load(klass, VmClass.METHODS));

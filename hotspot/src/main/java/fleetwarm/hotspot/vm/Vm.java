@@ -2,6 +2,8 @@ package fleetwarm.hotspot.vm;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Libjvm;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  * read until {@link #release}, and again after {@link VmClass#pin}.
  */
 public final class Vm {
-  /** Where the VM counts redefinitions. */
-  public static final long REDEFINITIONS =
+  /** Where the VM counts redefinitions. It acts on that count, so we only read it. */
+  private static final long REDEFINITIONS =
       Libjvm.symbol(Unexported.JVMTI_EXPORT_REDEFINITION_COUNT);
+
+  /** Where we count our discards of code, which outdate a view as a redefinition does. */
+  public static final long DISCARDS = Raw.allocate(Long.BYTES);
 
   public final Loaders loaders;
   private final long redefinitions = redefinitionsSoFar();
@@ -99,7 +104,12 @@ public final class Vm {
   }
 
   public static long redefinitionsSoFar() {
-    return Raw.UNSAFE.getLongVolatile(null, REDEFINITIONS);
+    return Raw.UNSAFE.getLongVolatile(null, REDEFINITIONS)
+        + Raw.UNSAFE.getLongVolatile(null, DISCARDS);
+  }
+
+  public static Word redefinitionsSoFar(Procedure p) {
+    return p.add(p.load(Word.of(REDEFINITIONS), 0), p.load(Word.of(DISCARDS), 0));
   }
 
   public long redefinitions() {
