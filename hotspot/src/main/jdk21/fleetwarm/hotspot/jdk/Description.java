@@ -432,6 +432,11 @@ public final class Description {
     public static final String CLASS_BASE_UNSIGNED = NONE;
     public static final String CLASS_BASE_SIGNED = NONE;
     public static final String PROTOTYPE_HEADER = NONE;
+    public static final String HEAT_OF_FAULT =
+        Unexported.COMPILE_TOO_MANY_TRAPS
+            + " _ZN8GraphKit13builtin_throw"
+            + " <_ZN8GraphKit13gen_checkcastE"
+            + " <_ZN8GraphKit17null_check_commonE";
     public static final String JUDGED_TRACE = NONE;
     public static final String JUDGED_INSTRUCTION =
         "_ZN12ciMethodData18trap_recompiled_atEP11ProfileData"

@@ -481,6 +481,12 @@ public final class Description {
             + " _ZN14MacroAssembler30encode_and_move_klass_not_null";
     public static final String PROTOTYPE_HEADER =
         "_ZN7ciKlass16prototype_headerEv" + " _ZNK8LoadNode5ValueE";
+    public static final String HEAT_OF_FAULT =
+        Unexported.COMPILE_TOO_MANY_TRAPS
+            + " _ZN8GraphKit20is_builtin_throw_hotE"
+            + " <_ZN8GraphKit13builtin_throwE"
+            + " _ZN8GraphKit20is_builtin_throw_hotE"
+            + " <_ZN8GraphKit28builtin_throw_too_many_traps";
     // The caller of these three decides whether a fault's trap leaves the code in place for good.
     public static final String JUDGED_TRACE =
         "_ZNK8ciMethod20can_omit_stack_traceEv"
