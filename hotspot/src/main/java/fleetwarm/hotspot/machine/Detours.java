@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.machine;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Procedure.Word;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,12 +13,12 @@ import java.util.List;
  */
 public final class Detours {
   private static final int TRAMPOLINE_BYTES = 14;
-  private static final int MAP = 9;
   private static final int PROTECT = 10;
-  private static final int PRIVATE_ANONYMOUS_EXACT = 0x22 | 0x100000;
   private static final int ALL_ACCESS = Native.READ | Native.WRITE | Native.EXECUTE;
   static final long STEP = 1 << 24;
-  private static final long REACH = 120 * STEP;
+  static final long REACH = 120 * STEP;
+  private static final long FOR_EACH_LIBRARY = Native.function("dl_iterate_phdr");
+  private static final long OVERWRITE = new InThisProcess().write().finish();
 
   private record Trampoline(long callee, long replacement, long address) {}
 
@@ -37,9 +38,7 @@ public final class Detours {
       List<Long> ends = CallSites.of(hook);
       long trampoline = trampoline(callee(hook), replacement);
       for (long end : ends) {
-        protect(end - 1, 1, ALL_ACCESS);
-        Raw.UNSAFE.putByteVolatile(null, end - 1, (byte) (Math.toIntExact(trampoline - end) >> 24));
-        protect(end - 1, 1, Native.READ | Native.EXECUTE);
+        overwrite(end - 1, Math.toIntExact(trampoline - end) >> 24, 1);
       }
     }
   }
@@ -53,7 +52,7 @@ public final class Detours {
 
   /**
    * Puts a replacement in the place of a virtual function, which no compiler can have inlined
-   * unchecked. The table's page stays writable, as it may hold variables too.
+   * unchecked.
    */
   public static void override(String table, String function, long replacement) {
     override(Libjvm.kind(table) + slotOf(table, function), replacement);
@@ -61,8 +60,7 @@ public final class Detours {
 
   /** The same by the address of its slot. */
   public static void override(long slot, long replacement) {
-    protect(slot, Long.BYTES, Native.READ | Native.WRITE);
-    Raw.UNSAFE.putLongVolatile(null, slot, replacement);
+    overwrite(slot, replacement, Long.BYTES);
   }
 
   /** The offset at which a table has a virtual function, from where objects point into it. */
@@ -83,12 +81,36 @@ public final class Detours {
     return table + slotOf(Unexported.G1_COLLECTED_HEAP_VTABLE, ofG1);
   }
 
-  /** Sets the access to the pages around some bytes. */
+  /**
+   * Sets the access to the pages around some bytes, which may leave them a mapping of their own.
+   */
   public static void protect(long at, int bytes, int access) {
     long start = at & -Native.PAGE;
     if (Native.syscall(PROTECT, start, at + bytes - start, access, 0, 0, 0) < 0) {
-      throw new UnsupportedJvm(
-          "the system refuses to let its memory be changed", Native.ALLOW_CODE);
+      throw refusal();
+    }
+  }
+
+  private static void overwrite(long address, long value, int width) {
+    long request = Raw.allocate(Segments.BYTES);
+    Raw.UNSAFE.putLong(request + Segments.ADDRESS, address);
+    Raw.UNSAFE.putLong(request + Segments.VALUE, value);
+    Raw.UNSAFE.putLong(request + Segments.WIDTH, width);
+    int outcome = (int) Native.call(FOR_EACH_LIBRARY, OVERWRITE, request, 0);
+    Raw.UNSAFE.freeMemory(request);
+    if (outcome != Segments.WRITTEN) {
+      throw refusal();
+    }
+  }
+
+  private static UnsupportedJvm refusal() {
+    return new UnsupportedJvm("the system refuses to let its memory be changed", Native.ALLOW_CODE);
+  }
+
+  private static final class InThisProcess extends Segments {
+    @Override
+    protected Word protect(Procedure p, Word start, Word length, Word access) {
+      return p.call(Native.function("mprotect"), start, length, access);
     }
   }
 
@@ -111,7 +133,7 @@ public final class Detours {
       for (long wanted : new long[] {callee - distance, callee + distance}) {
         long page = wanted - inPage;
         long bytes = inPage + TRAMPOLINE_BYTES;
-        if (Native.syscall(MAP, page, bytes, ALL_ACCESS, PRIVATE_ANONYMOUS_EXACT, -1, 0) == page) {
+        if (Native.mapIfFree(page, bytes, ALL_ACCESS)) {
           return wanted;
         }
       }

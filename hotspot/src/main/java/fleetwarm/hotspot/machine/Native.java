@@ -22,6 +22,8 @@ public final class Native {
       "Allow memory that is both writable and executable, in SELinux, systemd or the sandbox";
   private static final int ONLY_IF_LOADED = 5;
   private static final int WHOLE_PROCESS = 0;
+  private static final int MAP = 9;
+  private static final int PRIVATE_ANONYMOUS_EXACT = 0x22 | 0x100000;
 
   private Native() {}
 
@@ -116,6 +118,11 @@ public final class Native {
   /** Copies machine code to where it can run, for good, and returns its address. */
   public static long place(byte[] code) {
     return Bound.place(code);
+  }
+
+  /** Maps new memory at the start of a page, and tells whether that place was free. */
+  static boolean mapIfFree(long page, long bytes, int access) {
+    return syscall(MAP, page, bytes, access, PRIVATE_ANONYMOUS_EXACT, -1, 0) == page;
   }
 
   /** Gives a native method its function, which stands right behind it. */

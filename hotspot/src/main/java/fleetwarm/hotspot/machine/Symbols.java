@@ -18,10 +18,13 @@ public final class Symbols {
   private static final int FUNCTION = 2;
   private static final int ROW = 24;
 
+  private static final int UNMAP = 11;
+  private static final int REMAP = 25;
+  private static final int TO_GIVEN_PLACE = 3;
   private static final int ADVISE = 28;
   private static final int NOT_NEEDED = 4;
 
-  private static final long FILE;
+  private static final long TABLE;
   private static final long LENGTH;
   private static final long FIRST;
   private static final long END;
@@ -39,14 +42,19 @@ public final class Symbols {
     if (Native.call(new InThisProcess().write().finish(), Libjvm.PATH, Libjvm.BASE, found) == 0) {
       throw whyThereAreNone();
     }
-    FILE = Raw.word(found + SymbolFile.START);
-    LENGTH = Raw.word(found + SymbolFile.LENGTH);
-    if (!Libjvm.buildIdOf(FILE).equals(Libjvm.buildId())) {
+    long file = Raw.word(found + SymbolFile.START);
+    if (!Libjvm.buildIdOf(file).equals(Libjvm.buildId())) {
       throw new UnsupportedJvm("its libjvm.so has been replaced", "Start the JVM again");
     }
-    FIRST = Raw.word(found + SymbolFile.ROWS);
-    END = Raw.word(found + SymbolFile.ROWS_END);
-    NAMES = Raw.word(found + SymbolFile.NAMES);
+    long rows = Raw.word(found + SymbolFile.ROWS);
+    long names = Raw.word(found + SymbolFile.NAMES);
+    long start = Math.min(rows, names) & -Native.PAGE;
+    LENGTH = file + Raw.word(found + SymbolFile.LENGTH) - start;
+    TABLE = moveAboveLibrary(start, LENGTH);
+    Native.syscall(UNMAP, file, start - file, 0, 0, 0, 0);
+    FIRST = rows - start + TABLE;
+    END = Raw.word(found + SymbolFile.ROWS_END) - start + TABLE;
+    NAMES = names - start + TABLE;
     Raw.UNSAFE.freeMemory(found);
     CHAINS = Raw.allocate(LINKS + (END - FIRST) / ROW * Integer.BYTES);
     Native.call(chain(), FIRST, END, NAMES, CHAINS, 0, 0);
@@ -103,7 +111,19 @@ public final class Symbols {
 
   /** Gives back the 5 MB that searches have touched. Later ones still work. */
   public static void rest() {
-    Native.syscall(ADVISE, FILE, LENGTH, NOT_NEEDED, 0, 0, 0);
+    Native.syscall(ADVISE, TABLE, LENGTH, NOT_NEEDED, 0, 0, 0);
+  }
+
+  /** {@code jhsdb} takes the lowest mapping of a library's file for that library's start. */
+  private static long moveAboveLibrary(long start, long length) {
+    for (long distance = Detours.STEP; distance < Detours.REACH; distance += Detours.STEP) {
+      long place = (Libjvm.END + distance) & -Native.PAGE;
+      if (Native.mapIfFree(place, length, 0)) {
+        long moved = Native.syscall(REMAP, start, length, length, TO_GIVEN_PLACE, place, 0);
+        return moved == place ? place : start;
+      }
+    }
+    return start;
   }
 
   private static Symbol symbolAt(long row, String name) {

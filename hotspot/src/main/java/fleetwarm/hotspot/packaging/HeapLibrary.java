@@ -58,7 +58,7 @@ public final class HeapLibrary {
     int widenStacks = new WideStacks(heap.library, heap.symbols).export();
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
     int spareClasses = new SparedClasses(heap.library, heap.symbols).export();
-    int watchMappings = new MappingWatch(heap.library).export();
+    int watchMappings = new MappingWatch(heap.library, heap.symbols).export();
     int baseClasses = new ClassBase(heap.library, heap.symbols).export();
     heap.library.add(
         "Agent_OnLoad",

@@ -3,11 +3,11 @@ package fleetwarm.hotspot.packaging;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import fleetwarm.hotspot.jdk.Description.Unexported;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Segments;
 import fleetwarm.hotspot.machine.SymbolFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -96,6 +96,7 @@ final class JvmSymbols {
   private final SharedObject library;
   private final int addresses;
   private final int mapFile;
+  private final int overwrite;
 
   JvmSymbols(SharedObject library) {
     this.library = library;
@@ -108,6 +109,14 @@ final class JvmSymbols {
           }
         };
     mapFile = library.addHidden(file.write());
+    Segments segments =
+        new Segments() {
+          @Override
+          protected Word protect(Procedure p, Word start, Word length, Word access) {
+            return library.call(p, "mprotect", start, length, access);
+          }
+        };
+    overwrite = library.addHidden(segments.write());
   }
 
   /** For a procedure whose first argument is the {@code JavaVM}. It jumps unless it finds all. */
@@ -202,11 +211,16 @@ final class JvmSymbols {
 
     Word distance = p.subtract(library.address(p, hook), next);
     p.jumpIf(p.withSign(distance), Test.UNEQUAL, distance, failed);
-    Word page = p.and(p.add(next, -Integer.BYTES), -Native.PAGE);
-    Word bytes = p.subtract(next, page);
-    Word writable = Word.of(Native.READ | Native.WRITE | Native.EXECUTE);
-    p.jumpUnlessZero(p.low(library.call(p, "mprotect", page, bytes, writable), 4), failed);
-    p.store(next, -Integer.BYTES, distance, Integer.BYTES);
-    library.call(p, "mprotect", page, bytes, Word.of(Native.READ | Native.EXECUTE));
+    overwrite(p, p.add(next, -Integer.BYTES), distance, Integer.BYTES, failed);
+  }
+
+  /** Changes bytes of any loaded library, or jumps. */
+  void overwrite(Procedure p, Word address, Word value, int width, Label failed) {
+    Word request = p.buffer(Segments.BYTES);
+    p.store(request, Segments.ADDRESS, address);
+    p.store(request, Segments.VALUE, value);
+    p.store(request, Segments.WIDTH, Word.of(width));
+    Word outcome = library.call(p, "dl_iterate_phdr", library.address(p, overwrite), request);
+    p.jumpIf(p.low(outcome, 4), Test.UNEQUAL, Word.of(Segments.WRITTEN), failed);
   }
 }

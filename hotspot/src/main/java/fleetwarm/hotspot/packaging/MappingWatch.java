@@ -3,11 +3,11 @@ package fleetwarm.hotspot.packaging;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import fleetwarm.hotspot.claims.NoMappedFile;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
+import fleetwarm.hotspot.machine.Segments;
 import fleetwarm.hotspot.machine.SymbolFile;
 import java.util.List;
 
@@ -33,20 +33,8 @@ final class MappingWatch {
   private static final int INFO_START = 24;
   private static final int ROW_VALUE = 8;
 
-  // Of a dl_phdr_info, and of each of its segments.
-  private static final int OBJECT_BASE = 0;
+  /** Of a {@code dl_phdr_info}. */
   private static final int OBJECT_PATH = 8;
-  private static final int OBJECT_SEGMENTS = 16;
-  private static final int OBJECT_SEGMENT_COUNT = 24;
-  private static final int SEGMENT_BYTES = 56;
-  private static final int SEGMENT_FLAGS = 4;
-  private static final int SEGMENT_START = 16;
-  private static final int SEGMENT_LENGTH = 40;
-
-  // A segment's type, and its flags.
-  private static final Word LOADED = Word.ONE;
-  private static final int RUNS = 1;
-  private static final int IS_WRITTEN = 2;
 
   private static final Word ONLY_IF_LOADED = Word.of(5);
   private static final Word ANY_LIBRARY = Word.ZERO;
@@ -64,12 +52,14 @@ final class MappingWatch {
   private record StandIn(int name, int place, int original) {}
 
   private final SharedObject library;
+  private final JvmSymbols symbols;
   private final int words;
 
   /** The JVM's process, or 0 before the watch begins. */
   private final int process;
 
-  MappingWatch(SharedObject library) {
+  MappingWatch(SharedObject library, JvmSymbols symbols) {
+    this.symbols = symbols;
     this.library = library;
     words = library.variable(2);
     process = library.variable(1);
@@ -81,12 +71,11 @@ final class MappingWatch {
     ask.give(library.address(ask, words));
     library.add("fleetwarm_mappings", ask);
     List<Integer> exempt = KEEP_THEIR_FILES.stream().map(this::addText).toList();
-    int accessAt = library.addHidden(accessAt());
-    int note = library.addHidden(note(library.addHidden(isInExemptLibrary(exempt, accessAt))));
+    int note = library.addHidden(note(library.addHidden(isInExemptLibrary(exempt))));
     int nameOfLibc = addText("libc.so.6\0");
     List<StandIn> forLibc = standIns(note);
     List<StandIn> forWrappers = standIns(note);
-    int replace = library.addHidden(replace(addText("dladdr1\0"), accessAt));
+    int replace = library.addHidden(replace(addText("dladdr1\0")));
 
     Procedure p = new Procedure();
     Label done = p.label();
@@ -135,11 +124,8 @@ final class MappingWatch {
     }
   }
 
-  /**
-   * Takes a function and ours, and tells whether that is now replaced under each of its names. The
-   * row's page keeps its own access throughout, as it may hold code or variables too.
-   */
-  private Procedure replace(int nameOfSearch, int accessAt) {
+  /** Takes a function and ours, and tells whether that is now replaced under each of its names. */
+  private Procedure replace(int nameOfSearch) {
     Procedure p = new Procedure();
     Label failed = p.label();
     Label end = p.label();
@@ -158,13 +144,8 @@ final class MappingWatch {
     p.jumpIfZero(p.low(p.call(search, original, info, row, GIVE_THE_ROW), 4), failed);
     p.jumpIf(p.load(info, INFO_START), Test.UNEQUAL, original, end);
     Word value = p.add(p.load(row, 0), ROW_VALUE);
-    Word page = p.and(value, -Native.PAGE);
-    Word access = p.low(library.call(p, "dl_iterate_phdr", library.address(p, accessAt), value), 4);
-    p.jumpIfZero(access, failed);
-    Word error = library.call(p, "mprotect", page, Word.ONE, p.or(access, Word.of(Native.WRITE)));
-    p.jumpUnlessZero(p.low(error, 4), failed);
-    p.store(value, 0, p.add(p.load(value, 0), p.subtract(p.argument(1), original)));
-    library.call(p, "mprotect", page, Word.ONE, access);
+    Word moved = p.add(p.load(value, 0), p.subtract(p.argument(1), original));
+    symbols.overwrite(p, value, moved, Long.BYTES, failed);
     p.set(isReplaced, Word.ONE);
     p.jump(next);
     p.mark(end);
@@ -207,7 +188,7 @@ final class MappingWatch {
   }
 
   /** Takes a loaded object, that record's size, and an address. */
-  private Procedure isInExemptLibrary(List<Integer> exempt, int accessAt) {
+  private Procedure isInExemptLibrary(List<Integer> exempt) {
     Procedure p = new Procedure();
     Label isExempt = p.label();
     Label no = p.label();
@@ -223,33 +204,8 @@ final class MappingWatch {
     p.give(Word.ZERO);
 
     p.mark(isExempt);
-    p.give(p.call(library.address(p, accessAt), object, p.argument(1), p.argument(2)));
-    return p;
-  }
-
-  /** Takes the same. Gives the access to that address, or 0 if it is not in the object. */
-  private static Procedure accessAt() {
-    Procedure p = new Procedure();
-    Label outside = p.label();
-    Word object = p.argument(0);
-    Word place = p.subtract(p.argument(2), p.load(object, OBJECT_BASE));
-    Word segment = p.load(object, OBJECT_SEGMENTS);
-    Word left = p.load(object, OBJECT_SEGMENT_COUNT, 2);
-    Label next = p.here();
-    p.jumpIfZero(left, outside);
-    Word type = p.load(segment, 0, 4);
-    Word flags = p.load(segment, SEGMENT_FLAGS, 4);
-    Word inSegment = p.subtract(place, p.load(segment, SEGMENT_START));
-    Word length = p.load(segment, SEGMENT_LENGTH);
-    p.set(left, p.add(left, -1));
-    p.set(segment, p.add(segment, SEGMENT_BYTES));
-    p.jumpIf(type, Test.UNEQUAL, LOADED, next);
-    p.jumpIf(inSegment, Test.NOT_BELOW, length, next);
-    // For mprotect, the bit for writing is the same, and that for running lies two places higher.
-    Word writeAndRun = p.or(p.and(flags, IS_WRITTEN), p.shift(p.and(flags, RUNS), 2));
-    p.give(p.or(Word.of(Native.READ), writeAndRun));
-    p.mark(outside);
-    p.give(Word.ZERO);
+    Segments.around(p, object, p.argument(2), no);
+    p.give(Word.ONE);
     return p;
   }
 }

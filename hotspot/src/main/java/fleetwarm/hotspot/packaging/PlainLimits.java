@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.packaging;
 
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
@@ -124,14 +123,9 @@ final class PlainLimits {
     return p;
   }
 
-  /** The slot's page stays writable, as it may have been so, and hold variables too. */
   private void replace(Procedure p, Word slot, int original, int replacement, Label failed) {
-    Word access = Word.of(Native.READ | Native.WRITE);
-    Word result =
-        library.call(p, "mprotect", p.and(slot, -Native.PAGE), Word.of(Native.PAGE), access);
-    p.jumpUnlessZero(p.low(result, 4), failed);
     library.store(p, original, p.load(slot, 0));
-    p.store(slot, 0, library.address(p, replacement));
+    symbols.overwrite(p, slot, library.address(p, replacement), Long.BYTES, failed);
   }
 
   /** Stands in for a method that returns a {@code MemoryUsage}. */

@@ -1,0 +1,115 @@
+package fleetwarm.hotspot.machine;
+
+import fleetwarm.hotspot.machine.Procedure.Label;
+import fleetwarm.hotspot.machine.Procedure.Test;
+import fleetwarm.hotspot.machine.Procedure.Word;
+
+/**
+ * Writes the code that changes a few bytes of a loaded library, for the agent and for {@code
+ * heap.so}. Profilers take a library's extent from {@code /proc/self/maps}, and the kernel keeps a
+ * page that has once been writable as a mapping of its own. So the whole segment is made writable
+ * for the moment, and then gets its own access back.
+ */
+public abstract class Segments {
+  // What the procedure is asked: where to write what, and whether that has 1, 4 or 8 bytes.
+  public static final int ADDRESS = 0;
+  public static final int VALUE = 8;
+  public static final int WIDTH = 16;
+  public static final int BYTES = 24;
+
+  /** What {@code dl_iterate_phdr} gives if the procedure has written. */
+  public static final int WRITTEN = 1;
+
+  private static final int REFUSED = 2;
+
+  // Of a dl_phdr_info, and of each of its segments.
+  private static final int OBJECT_BASE = 0;
+  private static final int OBJECT_SEGMENTS = 16;
+  private static final int OBJECT_SEGMENT_COUNT = 24;
+  private static final int SEGMENT_BYTES = 56;
+  private static final int SEGMENT_FLAGS = 4;
+  private static final int SEGMENT_START = 16;
+  private static final int SEGMENT_LENGTH = 40;
+
+  // A segment's types, and its flags.
+  private static final Word LOADED = Word.ONE;
+  private static final Word SEALED_ONCE_RELOCATED = Word.of(0x6474E552);
+  private static final int RUNS = 1;
+  private static final int IS_WRITTEN = 2;
+
+  private final Procedure p = new Procedure();
+  private final Word object = p.argument(0);
+  private final Word request = p.argument(2);
+
+  /** Calls {@code mprotect}. */
+  protected abstract Word protect(Procedure p, Word start, Word length, Word access);
+
+  /** A visitor for {@code dl_iterate_phdr}, whose lock keeps two writers apart. */
+  public final Procedure write() {
+    Label elsewhere = p.label();
+    Label whole = p.label();
+    Label writable = p.label();
+    Label refused = p.label();
+    Word address = p.load(request, ADDRESS);
+    Word segment = around(p, object, address, elsewhere);
+    Word flags = p.load(segment, SEGMENT_FLAGS, 4);
+    Word first = p.add(p.load(object, OBJECT_BASE), p.load(segment, SEGMENT_START));
+    Word end = p.add(first, p.load(segment, SEGMENT_LENGTH));
+    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, LOADED, whole);
+    p.jumpUnlessZero(p.and(flags, IS_WRITTEN), writable);
+    p.set(end, p.add(end, Native.PAGE - 1));
+    p.mark(whole);
+    // The loader does not seal a last page that holds variables too.
+    p.set(end, p.and(end, -Native.PAGE));
+    p.jumpIf(address, Test.NOT_BELOW, end, writable);
+
+    Word start = p.and(first, -Native.PAGE);
+    Word length = p.subtract(end, start);
+    Word access =
+        p.or(Word.of(Native.READ), p.multiply(p.and(flags, RUNS), Word.of(Native.EXECUTE)));
+    Word error = protect(p, start, length, p.or(access, Word.of(Native.WRITE)));
+    p.jumpUnlessZero(p.low(error, 4), refused);
+    store(address);
+    protect(p, start, length, access);
+    p.give(Word.of(WRITTEN));
+    p.mark(writable);
+    store(address);
+    p.give(Word.of(WRITTEN));
+    p.mark(refused);
+    p.give(Word.of(REFUSED));
+    p.mark(elsewhere);
+    p.give(Word.ZERO);
+    return p;
+  }
+
+  private void store(Word address) {
+    for (int width : new int[] {1, Integer.BYTES, Long.BYTES}) {
+      Label other = p.label();
+      p.jumpIf(p.load(request, WIDTH), Test.UNEQUAL, Word.of(width), other);
+      p.store(address, 0, p.load(request, VALUE), width);
+      p.mark(other);
+    }
+  }
+
+  /**
+   * Gives the header of the segment in which a {@code dl_phdr_info} has an address, or jumps. The
+   * sealed part of a segment has a header too, which comes later in the list and is preferred.
+   */
+  public static Word around(Procedure p, Word object, Word address, Label outside) {
+    Label counts = p.label();
+    Word place = p.subtract(address, p.load(object, OBJECT_BASE));
+    Word first = p.load(object, OBJECT_SEGMENTS);
+    Word count = p.load(object, OBJECT_SEGMENT_COUNT, 2);
+    Word segment = p.add(first, p.multiply(count, Word.of(SEGMENT_BYTES)));
+    Label next = p.here();
+    p.jumpIf(segment, Test.EQUAL, first, outside);
+    p.set(segment, p.add(segment, -SEGMENT_BYTES));
+    Word type = p.load(segment, 0, 4);
+    p.jumpIf(type, Test.EQUAL, LOADED, counts);
+    p.jumpIf(type, Test.UNEQUAL, SEALED_ONCE_RELOCATED, next);
+    p.mark(counts);
+    Word inSegment = p.subtract(place, p.load(segment, SEGMENT_START));
+    p.jumpIf(inSegment, Test.NOT_BELOW, p.load(segment, SEGMENT_LENGTH), next);
+    return segment;
+  }
+}
