@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
-import fleetwarm.hotspot.vm.ClassNames;
-import fleetwarm.hotspot.vm.LoadedClasses;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -32,7 +30,7 @@ final class AddedOptions {
 
   private AddedOptions() {}
 
-  /** Call it before main, with the VM's record of its options. */
+  /** Call it before any code of the service's, with the VM's record of its options. */
   static void hide(List<String> options) {
     int first = options.indexOf(FIRST);
     if (first < 0) {
@@ -43,18 +41,11 @@ final class AddedOptions {
     while (end < options.size() && !options.get(end - 1).contains(LAST)) {
       end++;
     }
-    try {
-      if (System.clearProperty(SCRIPT) != null) {
-        takeScriptsName();
-      }
-      joinOnCommandLine();
-      takeOutOfRecord(end - first, options.size() - end);
-      if (haveOtherAgent(options)) {
-        dropCopyOfRecord();
-      }
-    } catch (RuntimeException | LinkageError e) {
-      // Such a JVM takes no shared code either, and the instance says so.
+    if (System.clearProperty(SCRIPT) != null) {
+      takeScriptsName();
     }
+    joinOnCommandLine();
+    takeOutOfRecord(end - first, options.size() - end);
   }
 
   /**
@@ -120,19 +111,6 @@ final class AddedOptions {
             + (long) (count - following) * Long.BYTES;
     Raw.put(rest - (long) ours * Long.BYTES, Raw.bytes(rest, following * Long.BYTES));
     Raw.UNSAFE.putIntVolatile(null, countAt, count - ours);
-  }
-
-  /** The JDK keeps its first answer, which an earlier agent may have asked for. */
-  private static void dropCopyOfRecord() {
-    for (Class<?> type : LoadedClasses.all()) {
-      if (ClassNames.of(type).equals("sun.management.ManagementFactoryHelper")) {
-        Object jvm = JdkFields.read(type, type, "jvm");
-        if (jvm != null) {
-          long copy = Raw.UNSAFE.objectFieldOffset(jvm.getClass(), "vmArgs");
-          Raw.UNSAFE.putReferenceVolatile(jvm, copy, null);
-        }
-      }
-    }
   }
 
   /**

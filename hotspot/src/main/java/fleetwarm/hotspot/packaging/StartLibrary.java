@@ -35,11 +35,16 @@ public final class StartLibrary {
   private static final int SET_EVENT_MODE = 1;
   private static final int SET_CALLBACKS = 121;
   private static final Word VM_INIT = Word.of(50);
+  private static final Word VM_START = Word.of(57);
+
+  /** The callbacks stand in the order of their events, from the first of these to the second. */
+  private static final int CALLBACK_BYTES = 8 * Long.BYTES;
 
   private static final String LOAD = "load" + Marked.MARK;
   private static final String GIVES_CLASS = "()Ljava/lang/Class;";
   private static final String RUN = "start" + Marked.MARK;
   private static final String RUN_TYPE = "(Ljava/lang/Class;Ljava/lang/String;)V";
+  private static final String PROCEED = "proceed" + Marked.MARK;
   private static final String FINISH = "finish" + Marked.MARK;
   private static final String FINISH_TYPE = "()V";
   private static final String PACKAGE = "jdk.internal.module";
@@ -63,6 +68,7 @@ public final class StartLibrary {
             GIVES_CLASS,
             RUN,
             RUN_TYPE,
+            PROCEED,
             FINISH,
             FINISH_TYPE,
             PACKAGE,
@@ -80,8 +86,9 @@ public final class StartLibrary {
     ClassFile loader = start.addClass(args[0], "EngineLoader");
     ClassFile agent = start.addClass(args[0], "Agent");
     int last = library.addHidden(start.finishStart());
-    int first = library.addHidden(start.startAgent(loader, agent, last));
-    library.add("Agent_OnLoad", start.onLoad(first));
+    int second = library.addHidden(start.proceed(last));
+    int first = library.addHidden(start.startAgent(loader, agent));
+    library.add("Agent_OnLoad", start.onLoad(first, second));
     Files.write(Path.of(args[1]), library.finish("fleetwarm-start.so"));
   }
 
@@ -90,27 +97,30 @@ public final class StartLibrary {
     return new ClassFile(library.addBytes(bytes), bytes.length);
   }
 
-  private Procedure onLoad(int callback) {
+  private Procedure onLoad(int atStart, int whenUp) {
     Procedure p = new Procedure();
     library.store(p, javaVm, p.argument(0));
     library.store(p, options, p.argument(1));
-    listen(p, callback);
+    listen(p, library.address(p, atStart), whenUp);
     p.give(Word.ZERO);
     return p;
   }
 
-  /** Has the JVM call that function once it is up. */
-  private void listen(Procedure p, int callback) {
+  /** Has the JVM call one function, unless it is 0, once it runs Java, and one once it is up. */
+  private void listen(Procedure p, Word atStart, int whenUp) {
     Label done = p.label();
     Word tool = ToolInterface.open(p, library.load(p, javaVm), done);
-    Word callbacks = p.buffer(Long.BYTES);
-    p.store(callbacks, 0, library.address(p, callback));
-    ToolInterface.call(p, tool, SET_CALLBACKS, callbacks, Word.of(Long.BYTES));
+    Word callbacks = p.buffer(CALLBACK_BYTES);
+    library.call(p, "memset", callbacks, Word.ZERO, Word.of(CALLBACK_BYTES));
+    p.store(callbacks, 0, library.address(p, whenUp));
+    p.store(callbacks, CALLBACK_BYTES - Long.BYTES, atStart);
+    ToolInterface.call(p, tool, SET_CALLBACKS, callbacks, Word.of(CALLBACK_BYTES));
     ToolInterface.call(p, tool, SET_EVENT_MODE, Word.ONE, VM_INIT, Word.ZERO);
+    ToolInterface.call(p, tool, SET_EVENT_MODE, Word.ONE, VM_START, Word.ZERO);
     p.mark(done);
   }
 
-  private Procedure startAgent(ClassFile loader, ClassFile agentFile, int finish) {
+  private Procedure startAgent(ClassFile loader, ClassFile agentFile) {
     Calls java = new Calls();
     java.define(loader);
     Word agent = java.define(agentFile);
@@ -124,17 +134,24 @@ public final class StartLibrary {
         java.get(NEW_STRING, java.text(PACKAGE)),
         java.get(GET_MODULE, start));
     library.store(java.p, agentClass, java.get(NEW_GLOBAL_REFERENCE, agent));
-    // The JVM tells its listeners in the order in which they came, so this one follows all agents.
-    // It comes before our threads do, as Jdk.isWatched takes two environments to be ours.
-    listen(java.p, finish);
     Word words = java.call(NEW_STRING, library.load(java.p, options));
     java.call(CALL_STATIC_VOID, agent, java.method(agent, RUN, RUN_TYPE), start, words);
     return java.finish();
   }
 
+  private Procedure proceed(int finish) {
+    Calls java = new Calls();
+    Word agent = java.startedAgent();
+    // The JVM tells its listeners in the order in which they came, so this one follows all agents.
+    // It comes before our threads do, as Jdk.isWatched takes two environments to be ours.
+    listen(java.p, Word.ZERO, finish);
+    java.call(CALL_STATIC_VOID, agent, java.method(agent, PROCEED, FINISH_TYPE));
+    return java.finish();
+  }
+
   private Procedure finishStart() {
     Calls java = new Calls();
-    Word agent = library.load(java.p, agentClass);
+    Word agent = java.startedAgent();
     java.call(CALL_STATIC_VOID, agent, java.method(agent, FINISH, FINISH_TYPE));
     return java.finish();
   }
@@ -155,6 +172,12 @@ public final class StartLibrary {
       Word result = call(function, values);
       p.jumpIfZero(result, done);
       return result;
+    }
+
+    Word startedAgent() {
+      Word agent = library.load(p, agentClass);
+      p.jumpIfZero(agent, done);
+      return agent;
     }
 
     Word define(ClassFile file) {
