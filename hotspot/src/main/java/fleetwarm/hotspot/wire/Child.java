@@ -16,29 +16,17 @@ import java.util.Map;
  * logging on our thread, with their settings and the service's providers.
  */
 public final class Child implements Runnable {
-  /** More than a {@code posix_spawn_file_actions_t} has in any C library. */
-  private static final int ACTIONS_BYTES = 256;
-
-  private static final int READ_WRITE = 2;
-
-  /** The same for a {@code posix_spawnattr_t}. */
-  private static final int ATTRIBUTES_BYTES = 512;
-
-  private static final int OWN_GROUP = 2;
   private static final int STANDARD_ERROR = 2;
   private static final int WAIT4 = 61;
   private static final int NO_HANG = 1;
   private static final int KILL = 62;
   private static final int SIGTERM = 15;
-  private static final int SIGCHLD = 17;
-  private static final int DEFAULT_SIGNALS = 4;
-  private static final int SIGNAL_SET_BYTES = 128;
   private static final int READ = 0;
   private static final int PIPE2 = 293;
   private static final int CLOSE_ON_EXEC = 0x80000;
   private static final int CLOSE_ON_EXEC_AND_NEVER_BLOCK = 0x80800;
   private static final int LINE_CHARS = 24;
-  private static final int NO_PIPE = -1;
+  private static final int NO_PIPE = Spawn.NOTHING;
 
   /** In place of a {@link #status}. */
   public static final int RUNNING = -1;
@@ -77,16 +65,6 @@ public final class Child implements Runnable {
     }
     long arguments = vector(words);
     long variables = vector(environment);
-    long nothing = Raw.allocate("/dev/null");
-    long actions = Raw.allocate(ACTIONS_BYTES + Integer.BYTES);
-    Native.call(Native.function("posix_spawn_file_actions_init"), actions, 0, 0);
-    long attributes = Raw.allocate(ATTRIBUTES_BYTES + SIGNAL_SET_BYTES);
-    Native.call(Native.function("posix_spawnattr_init"), attributes, 0, 0);
-    long signals = attributes + ATTRIBUTES_BYTES;
-    Native.call(Native.function("sigaddset"), signals, SIGCHLD, 0);
-    Native.call(Native.function("posix_spawnattr_setsigdefault"), attributes, signals, 0);
-    int flags = DEFAULT_SIGNALS | (isBeside ? OWN_GROUP : 0);
-    Native.call(Native.function("posix_spawnattr_setflags"), attributes, flags, 0);
     boolean prints = isBeside && new File("/proc/self/fd/" + STANDARD_ERROR).exists();
     int input = NO_PIPE;
     int watched = NO_PIPE;
@@ -98,44 +76,22 @@ public final class Child implements Runnable {
         ends = openPipe(CLOSE_ON_EXEC);
         watched = ends[0];
         lifeline = ends[1];
-        Native.call(Native.function("posix_spawn_file_actions_adddup2"), actions, input, 1);
-        Native.call(Native.function("posix_spawn_file_actions_adddup2"), actions, watched, 0);
       }
-      // The service's files and sockets are not closed by an exec.
-      String[] descriptors = new File("/proc/self/fd").list();
-      for (String open : descriptors == null ? new String[0] : descriptors) {
-        long close = Native.function("posix_spawn_file_actions_addclose");
-        if (!isKept(Integer.parseInt(open), isBeside, prints)) {
-          Native.call(close, actions, Integer.parseInt(open), 0);
-        }
-      }
-      for (int standard = 0; standard <= STANDARD_ERROR; standard++) {
-        long open = Native.function("posix_spawn_file_actions_addopen");
-        if (!isKept(standard, isBeside, prints)) {
-          Native.call(open, actions, standard, nothing, READ_WRITE, 0, 0);
-        }
-      }
-      long spawn = Native.function("posix_spawn");
-      long pidAt = actions + ACTIONS_BYTES;
-      long path = Raw.word(arguments);
-      Linux.check(
-          -(int) Native.call(spawn, pidAt, path, actions, attributes, arguments, variables));
-      pid = Raw.i4(pidAt);
+      int errors = prints ? STANDARD_ERROR : Spawn.NOTHING;
+      long leads = isBeside ? 1 : 0;
+      pid =
+          (int)
+              Linux.check(
+                  Native.call(Spawn.FUNCTION, arguments, variables, leads, watched, input, errors));
     } catch (IOException e) {
       closePipes();
       throw e;
     } finally {
       close(input);
       close(watched);
-      Native.call(Native.function("posix_spawn_file_actions_destroy"), actions, 0, 0);
-      for (long block : new long[] {arguments, variables, nothing, actions, attributes}) {
-        Raw.UNSAFE.freeMemory(block);
-      }
+      Raw.UNSAFE.freeMemory(arguments);
+      Raw.UNSAFE.freeMemory(variables);
     }
-  }
-
-  private static boolean isKept(int descriptor, boolean isBeside, boolean prints) {
-    return descriptor == STANDARD_ERROR ? prints : descriptor < STANDARD_ERROR && isBeside;
   }
 
   /** Returns the end that reads, and then the one that writes. */
@@ -176,12 +132,6 @@ public final class Child implements Runnable {
     int status = signal != 0 ? 128 + signal : (Raw.i4(at) >> Byte.SIZE) & 0xFF;
     Raw.UNSAFE.freeMemory(at);
     return ended == 0 ? RUNNING : toldStatusOr(ended < 0 ? UNKNOWN : status);
-  }
-
-  /** Waits for the end of a child that runs {@link #beside} us, and gives what it has printed. */
-  public String awaitLine() {
-    run();
-    return takeLine();
   }
 
   private String takeLine() {
