@@ -68,7 +68,7 @@ final class CryptoStubs {
   /**
    * Adds AES's key stream to the data, and moves the counter on.
    *
-   * @param roundKeys laid out as an {@code int[]}'s elements, with their count just before them
+   * @param roundKeys laid out as an {@code int[]}'s elements, with that array's header before them
    * @param pad the key stream's last block, and behind it how many of its bytes are used
    */
   void crypt(long data, int length, long roundKeys, long counter, long pad) {

@@ -93,13 +93,10 @@ final class StubAes implements Crypto.Aes {
   private long allocate(int dataBytes) {
     long work = UNSAFE.allocateMemory(DATA + Math.min(dataBytes, PIECE_BYTES) + SLACK_BYTES);
     UNSAFE.setMemory(work, ROUND_KEYS, (byte) 0);
-    UNSAFE.putInt(work + ROUND_KEYS - Integer.BYTES, roundKeys.length);
-    UNSAFE.copyMemory(
-        roundKeys,
-        Unsafe.ARRAY_INT_BASE_OFFSET,
-        null,
-        work + ROUND_KEYS,
-        (long) roundKeys.length * Integer.BYTES);
+    // The stub reads the array's length, wherever this JVM's layout has that.
+    long header = Unsafe.ARRAY_INT_BASE_OFFSET;
+    long bytes = header + (long) roundKeys.length * Integer.BYTES;
+    UNSAFE.copyMemory(roundKeys, 0, null, work + ROUND_KEYS - header, bytes);
     return work;
   }
 
