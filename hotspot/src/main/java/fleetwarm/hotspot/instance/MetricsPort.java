@@ -35,14 +35,7 @@ final class MetricsPort implements Runnable {
 
   @Override
   public void run() {
-    Listener listener;
-    try {
-      String host = address.host().replace("[", "").replace("]", "");
-      listener = Listener.at(new SystemSockets().lookUp(host).getFirst(), address.port());
-    } catch (IOException e) {
-      log.println("fleetwarm: cannot offer metrics at " + address + ": " + e.getMessage());
-      return;
-    }
+    Listener listener = listen();
     while (true) {
       try {
         answer(listener.accept());
@@ -50,6 +43,29 @@ final class MetricsPort implements Runnable {
         // The service has run out of descriptors or of heap, for now.
         LockSupport.parkNanos(RETRY_NS);
       }
+    }
+  }
+
+  /** Another JVM with the same options, such as a probe, may have the port for a while. */
+  private Listener listen() {
+    String host = address.host().replace("[", "").replace("]", "");
+    for (boolean hasTold = false; ; LockSupport.parkNanos(RETRY_NS)) {
+      try {
+        return Listener.at(new SystemSockets().lookUp(host).getFirst(), address.port());
+      } catch (IOException e) {
+        if (!hasTold) {
+          log.println(
+              "fleetwarm: cannot offer metrics at "
+                  + address
+                  + ": "
+                  + e.getMessage()
+                  + ". It tries again each second.");
+        }
+        hasTold = true;
+      } catch (OutOfMemoryError e) {
+        // The service has run out of heap, for now.
+      }
+      var unused = Thread.interrupted();
     }
   }
 
