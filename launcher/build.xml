@@ -35,7 +35,7 @@
     <copy file="${files}/fleetwarm" tofile="${files}/bin/java"/>
     <!-- It may call only what every C library has. -->
     <cc>
-      <arg line="-shared -fPIC -nostdlib -fno-stack-protector -U_FORTIFY_SOURCE -o"/>
+      <arg line="-shared -fPIC -nostdlib -fno-stack-protector -U_FORTIFY_SOURCE -Wl,-z,initfirst -o"/>
       <arg file="${files}/lib/libfleetwarm.so"/>
       <fileset dir="src/main/c/preload" includes="*.c"/>
     </cc>

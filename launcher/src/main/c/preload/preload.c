@@ -23,9 +23,8 @@ extern int JLI_Launch(void) __attribute__((weak));
 #pragma weak calloc
 #pragma weak close
 #pragma weak dprintf
-#pragma weak execv
+#pragma weak execve
 #pragma weak free
-#pragma weak getenv
 #pragma weak memcmp
 #pragma weak open
 #pragma weak read
@@ -39,14 +38,15 @@ extern int JLI_Launch(void) __attribute__((weak));
 #pragma weak strchr
 #pragma weak strcmp
 #pragma weak strlen
+#pragma weak strncmp
 #pragma weak strrchr
 #pragma weak strstr
 
 enum { OWN_WORDS = 4, TIMERS = 3 };
 
-// musl gives a constructor no arguments. Returns NULL if it cannot read them all.
-static char *read_command_line(size_t *length) {
-  int descriptor = open("/proc/self/cmdline", O_RDONLY);
+// Reads a file of /proc whose texts each end with a zero. Returns NULL if it cannot read them all.
+static char *read_texts(const char *path, size_t *length) {
+  int descriptor = open(path, O_RDONLY);
   if (descriptor < 0) return NULL;
   char *line = NULL;
   size_t room = 0;
@@ -63,8 +63,19 @@ static char *read_command_line(size_t *length) {
   return NULL;
 }
 
+// Gives those texts as a vector, behind so many empty places. An exec follows, so none is freed.
+static char **read_vector(const char *path, size_t count) {
+  size_t length;
+  char *texts = read_texts(path, &length);
+  char **vector = texts ? calloc(count + length + 1, sizeof *vector) : NULL;
+  for (size_t at = 0; vector && at < length; at += strlen(texts + at) + 1) {
+    vector[count++] = texts + at;
+  }
+  return vector;
+}
+
 // Another preloaded library may have started a timer, which would outlive its handler.
-static void become(char *program, char **words) {
+static void become(char *program, char **words, char **variables) {
   const int signals[TIMERS] = {
       [ITIMER_REAL] = SIGALRM, [ITIMER_VIRTUAL] = SIGVTALRM, [ITIMER_PROF] = SIGPROF};
   struct itimerval stopped = {0}, kept[TIMERS];
@@ -74,26 +85,22 @@ static void become(char *program, char **words) {
     is_handled[i] = sigaction(signals[i], NULL, &now) == 0 && now.sa_handler != SIG_DFL &&
                     now.sa_handler != SIG_IGN && setitimer(i, &stopped, &kept[i]) == 0;
   }
-  execv(program, words);
+  execve(program, words, variables);
   for (int i = 0; i < TIMERS; i++) {
     if (is_handled[i]) setitimer(i, &kept[i], NULL);
   }
 }
 
-static void hand_over(char *launcher, char *java) {
-  size_t length, count = OWN_WORDS;
-  char *line = read_command_line(&length);
-  char **words = line ? calloc(OWN_WORDS + length + 1, sizeof *words) : NULL;
+// musl gives a constructor no arguments.
+static void hand_over(char *launcher, char *java, char **variables) {
+  char **words = read_vector("/proc/self/cmdline", OWN_WORDS);
   if (words) {
     words[0] = launcher;
     words[1] = PRELOADED;
     words[2] = java;
     words[3] = getauxval(AT_EXECFN) ? (char *)getauxval(AT_EXECFN) : java;
-    for (size_t at = 0; at < length; at += strlen(line + at) + 1) words[count++] = line + at;
-    become(launcher, words);
+    become(launcher, words, variables);
   }
-  free(words);
-  free(line);
 }
 
 // Fills in PATH_MAX bytes at most. The script of lib/portable will not do.
@@ -116,14 +123,29 @@ static char *as_started(char *java) {
   return path && strchr(path, '/') && realpath(path, real) && strcmp(real, java) == 0 ? path : java;
 }
 
+static int is_in_preload(char **variables) {
+  static const char name[] = "LD_PRELOAD=";
+  for (; variables && *variables; variables++) {
+    if (strncmp(*variables, name, sizeof name - 1) == 0) {
+      return end_of_preload(*variables + sizeof name - 1) != NULL;
+    }
+  }
+  return 0;
+}
+
+// All other constructors run again in the java that the launcher starts. So this one asks to run
+// first. Where the loader does not grant that, it passes on the environment as the process got it.
 __attribute__((constructor)) static void start(void) {
   char java[PATH_MAX] = "", launcher[PATH_MAX];
   if (!JLI_Launch || !dladdr || !getauxval) return;
   if (readlink("/proc/self/exe", java, sizeof java - 1) <= 0) return;
-  const char *command = strrchr(java, '/'), *all = getenv("LD_PRELOAD");
+  const char *command = strrchr(java, '/');
   if (!command || strcmp(command, "/java") != 0) return;
+  char **variables = read_vector("/proc/self/environ", 0);
   // The launcher takes us out of this variable. Loaded in another way, we would loop for ever.
-  if (all && end_of_preload(all) && find_launcher(launcher)) hand_over(launcher, as_started(java));
+  if (is_in_preload(variables) && find_launcher(launcher)) {
+    hand_over(launcher, as_started(java), variables);
+  }
   sighandler_t on_pipe = signal(SIGPIPE, SIG_IGN), on_size = signal(SIGXFSZ, SIG_IGN);
   dprintf(STDERR_FILENO,
           "fleetwarm: running as plain java: LD_PRELOAD must hold the path of lib" PRELOAD_NAME
