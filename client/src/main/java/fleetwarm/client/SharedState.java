@@ -1,5 +1,6 @@
 package fleetwarm.client;
 
+import fleetwarm.codec.HeapMemory;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Catalog;
 
@@ -38,7 +39,8 @@ final class SharedState {
     warmth = new Warmth(meters);
     long publisherId = Chance.RANDOM.nextLong();
     if (receiver instanceof CopyingReceiver copying) {
-      this.budgetBytes = Math.max(budgetBytes, Math.min(copying.budgetBytes(), MAX_BUDGET_BYTES));
+      long least = copying.memory() instanceof HeapMemory ? budgetBytes : 0;
+      this.budgetBytes = Math.max(least, Math.min(copying.budgetBytes(), MAX_BUDGET_BYTES));
       catalog = new Catalog(copying.memory());
     } else {
       this.budgetBytes = budgetBytes;

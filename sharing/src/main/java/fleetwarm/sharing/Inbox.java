@@ -44,6 +44,15 @@ public final class Inbox {
     }
   }
 
+  /** An entry that was left out, of which only the name has been copied into a block. */
+  static final class Left {
+    final int name;
+
+    private Left(int name) {
+      this.name = name;
+    }
+  }
+
   /** In place of a count, after a mere tick. */
   static final int NO_ANSWER = -1;
 
@@ -52,12 +61,20 @@ public final class Inbox {
   private final Memory memory;
   private final Blocks blocks;
   private final Runnable wake;
+  private final boolean tellsOfLeft;
   private final Queue<Object> news = new ConcurrentLinkedQueue<>();
   private final AtomicInteger arrivals = new AtomicInteger();
   private final AtomicBoolean crowdInLine = new AtomicBoolean();
   private final AtomicInteger crowd = new AtomicInteger(NO_ANSWER);
 
-  Inbox(Transport transport, Budget budget, Memory memory, Blocks blocks, Runnable wake) {
+  Inbox(
+      Transport transport,
+      Budget budget,
+      Memory memory,
+      Blocks blocks,
+      Runnable wake,
+      boolean tellsOfLeft) {
+    this.tellsOfLeft = tellsOfLeft;
     this.memory = memory;
     this.blocks = blocks;
     this.transport = transport;
@@ -99,7 +116,7 @@ public final class Inbox {
   }
 
   private void decline(Offer offer) {
-    budget.mark(offer.routine());
+    left(offer.routine());
     budget.countLeft();
     transport.forget(offer.variant());
   }
@@ -107,6 +124,13 @@ public final class Inbox {
   /** Says that the transport has left out an entry, which it can fetch if it is asked to. */
   public void left(String routine) {
     budget.mark(routine);
+    try {
+      if (tellsOfLeft) {
+        news.add(new Left(blocks.put(Names.encode(routine))));
+      }
+    } catch (OutOfMemoryError e) {
+      // The routine will be compiled here.
+    }
   }
 
   /** Says that the boot pack is complete, or empty. What follows leaves no variant out. */
@@ -136,7 +160,7 @@ public final class Inbox {
     wake.run();
   }
 
-  /** An {@link Arrival} or a {@link Signal}. */
+  /** An {@link Arrival}, a {@link Left} or a {@link Signal}. */
   @Nullable Object poll() {
     Object next = news.poll();
     if (next instanceof Arrival) {
@@ -145,10 +169,10 @@ public final class Inbox {
     return next;
   }
 
-  /** Only once for each arrival. */
-  ByteReader takeName(Arrival arrival) {
-    ByteReader name = blocks.read(arrival.name);
-    blocks.free(arrival.name);
+  /** Only once for each block. */
+  ByteReader takeName(int block) {
+    ByteReader name = blocks.read(block);
+    blocks.free(block);
     return name;
   }
 

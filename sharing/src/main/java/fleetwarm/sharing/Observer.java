@@ -16,6 +16,14 @@ public interface Observer<W> {
   /** The same, for a runtime that knows its routines by name. */
   default void arrived(String routine) {}
 
+  /**
+   * Whether a routine counts as {@link #arrived} too if its entries were left out for lack of
+   * memory. A runtime needs that if it wants no routine that it has not heard of.
+   */
+  default boolean hearsOfLeftEntries() {
+    return false;
+  }
+
   /** A new variant is here for a routine at rest. This may {@link Sharing#want} it. */
   default void arrivedAtRest(int number, int grade) {}
 

@@ -94,7 +94,14 @@ public final class Sharing<W> {
     crowd = new Crowd(connected ? 0 : 1, nowNs);
     budget = new Budget(wiring.budgetBytes());
     Blocks entries = wiring.memory().newBlocks();
-    inbox = new Inbox(transport, budget, wiring.memory(), entries, wiring.wake());
+    inbox =
+        new Inbox(
+            transport,
+            budget,
+            wiring.memory(),
+            entries,
+            wiring.wake(),
+            observer.hearsOfLeftEntries());
     routines = new Routines<>(wiring.memory(), wiring.random());
     stock = new Stock(wiring.memory(), entries, budget);
     turns = new Turns(crowd, nowNs);
@@ -206,6 +213,11 @@ public final class Sharing<W> {
     return stock.countUsable(number) > 0 || routines.droppedGrade(number) != Grade.NONE;
   }
 
+  /** The same for those that are here. */
+  public boolean holdsEntries(int number) {
+    return stock.countUsable(number) > 0;
+  }
+
   /** The highest grade that has arrived or that a seeder published here, or {@link Grade#NONE}. */
   public int bestGrade(int number) {
     return routines.bestGrade(number);
@@ -239,7 +251,9 @@ public final class Sharing<W> {
       Object news = inbox.poll();
       if (news instanceof Inbox.Arrival arrival) {
         hasNewOffers = true;
-        checks += stockroom.file(inbox.takeName(arrival), arrival, !hasPack) ? 1 : 0;
+        checks += stockroom.file(inbox.takeName(arrival.name), arrival, !hasPack) ? 1 : 0;
+      } else if (news instanceof Inbox.Left left) {
+        stockroom.fileName(inbox.takeName(left.name));
       } else if (news == Inbox.Signal.PACK_ENDS) {
         hasPack = true;
       } else if (news == Inbox.Signal.CROWD) {

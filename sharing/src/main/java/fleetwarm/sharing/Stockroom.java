@@ -68,6 +68,17 @@ final class Stockroom<W> {
     return checked;
   }
 
+  /** Makes a routine known whose entries are all in the cache alone. */
+  void fileName(ByteReader name) {
+    if (routines.names.find(name) == Lookup.ABSENT
+        && budget.hasRoomForName(routines.names.heldBytes())) {
+      String text = Names.decode(name);
+      int routine = routines.add(name);
+      routines.dropped(routine, Grade.EARLY);
+      sharing.observer.arrived(routine, text);
+    }
+  }
+
   /** Once over budget it drops an eighth more than must go, so that this is rare. */
   void keepBudget() {
     if (stock.heldBytes() > budget.keepable()) {

@@ -4,7 +4,7 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.client.Candidacy;
 import fleetwarm.client.Candidacy.Fitness;
 import fleetwarm.hotspot.machine.CpuTime;
-import fleetwarm.hotspot.memory.MemoryLimit;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.memory.RoomToBid;
 import fleetwarm.hotspot.memory.SeedingRoom;
 import fleetwarm.hotspot.role.Role;
@@ -36,6 +36,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   private static final int ROUTINES_PER_LACK = 20;
 
+  private final MemoryBudget budget;
   private final Runnable wake;
   private final PrintStream log;
   private final Candidacy candidacy;
@@ -49,7 +50,12 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   /** Starts to ask, on another thread. That calls {@code wake} once this instance is chosen. */
   public Volunteer(
-      Callable<CacheClient.Config> config, boolean isDeclared, Runnable wake, PrintStream log) {
+      Callable<CacheClient.Config> config,
+      boolean isDeclared,
+      MemoryBudget budget,
+      Runnable wake,
+      PrintStream log) {
+    this.budget = budget;
     this.wake = wake;
     this.log = log;
     candidacy = Candidacy.start(config, isDeclared ? 0 : UNDECLARED_DELAY_MS, this);
@@ -57,7 +63,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   @Override
   public Fitness fitness() {
-    fitness = room.judge(new MemoryLimit().room(), System.nanoTime());
+    fitness = room.judge(budget.room(), System.nanoTime());
     return fitness;
   }
 

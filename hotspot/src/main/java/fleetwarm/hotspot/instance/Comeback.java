@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.install.SharedCode;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.sharing.ClientTransport;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Comeback {
   private final Instance instance;
   private final Monitor monitor;
   private final Measuring measuring;
+  private final MemoryBudget budget = new MemoryBudget();
   private final NativeMemory memory = new NativeMemory();
   private @Nullable ClientTransport started;
   private boolean mayHaveCode;
@@ -75,7 +77,7 @@ final class Comeback {
     boolean isDeclared = !options.evidence.mayBeAnotherProgram();
     try (Volunteer volunteer =
         new Volunteer(
-            options.configFor(build), isDeclared, new Work.Wake(instance), instance.log)) {
+            options.configFor(build), isDeclared, budget, new Work.Wake(instance), instance.log)) {
       work(options, build, volunteer);
       if (!instance.exiting && !instance.room.hasHeap()) {
         dropCode(); // It follows no node while it waits for room.
@@ -104,7 +106,7 @@ final class Comeback {
   private void work(Options options, Fingerprint build, @Nullable Volunteer volunteer)
       throws InterruptedException {
     ClientTransport transport = monitor.connect(options, build, instance.log);
-    Work work = new Work(instance, options, build, transport, memory, volunteer);
+    Work work = new Work(instance, options, build, transport, budget, memory, volunteer);
     started = transport;
     mayHaveCode = !options.seed;
     work.run(monitor, measuring);

@@ -5,6 +5,7 @@ import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
 import fleetwarm.hotspot.install.Tripwires;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Rehearsal;
 import fleetwarm.hotspot.vm.Conformance;
@@ -234,8 +235,8 @@ final class Doctor {
             alone,
             new Standing(
                 (unable, why) ->
-                    refuse(
-                        "this JVM cannot seed: " + why, "Change that, or let another JVM seed"))),
+                    refuse("this JVM cannot seed: " + why, "Change that, or let another JVM seed")),
+            new MemoryBudget()),
         new Work.Wake(instance));
   }
 

@@ -1,11 +1,11 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.client.ProfileStore;
-import fleetwarm.codec.Memory;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.install.Training;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.hotspot.role.Role;
@@ -45,7 +45,8 @@ final class Work implements Monitor.Source {
       Options options,
       Fingerprint build,
       ClientTransport transport,
-      Memory memory,
+      MemoryBudget budget,
+      NativeMemory memory,
       @Nullable Volunteer volunteer) {
     Holds.haveAllocationsWait();
     this.instance = instance;
@@ -53,20 +54,31 @@ final class Work implements Monitor.Source {
     this.volunteer = volunteer;
     seeds = options.seed;
     wake = new Wake(instance);
-    Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, NativeMemory.BUDGET_BYTES);
-    role = options.seed ? seeder(options, build, wiring) : new Receiver(wiring);
+    // A seeder drops what it receives, and its guard watches what it has yet to save.
+    long bytes = seeds ? NativeMemory.BUDGET_BYTES : memory.plan(budget);
+    Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, bytes);
+    role =
+        options.seed
+            ? seeder(options, build, budget, wiring)
+            : new Receiver(wiring, budget, memory);
   }
 
-  private Role seeder(Options options, Fingerprint build, Sharing.Wiring wiring) {
+  private Role seeder(
+      Options options, Fingerprint build, MemoryBudget budget, Sharing.Wiring wiring) {
     LastHook.prepare(instance.threads);
     Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
     transport.tell(division);
     Training.hide(true);
-    return new Seeder(setup(instance, options, build, division, standing), wiring);
+    return new Seeder(setup(instance, options, build, division, standing, budget), wiring);
   }
 
   static Seeder.Setup setup(
-      Instance instance, Options options, Fingerprint build, Division division, Standing standing) {
+      Instance instance,
+      Options options,
+      Fingerprint build,
+      Division division,
+      Standing standing,
+      MemoryBudget budget) {
     return new Seeder.Setup(
         options.publicPatterns,
         build,
@@ -75,19 +87,16 @@ final class Work implements Monitor.Source {
         division,
         new ProfileStore(options.configFor(build)),
         instance.log,
-        standing);
+        standing,
+        budget);
   }
 
   void run(Monitor monitor, Measuring measuring) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
-    MemoryGuard guard = seeds ? new MemoryGuard(role, standing) : null;
     try {
       while (goesOn() && !transport.isRevoked()) {
         long pauseNs = role.work(System.nanoTime());
         measure(measuring);
-        if (guard != null) {
-          pauseNs = Math.min(pauseNs, guard.work(System.nanoTime()));
-        }
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
         if (volunteer != null && seeds) {

@@ -2,6 +2,7 @@ package fleetwarm.hotspot.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import fleetwarm.hotspot.memory.ScratchFile;
 import fleetwarm.sharing.cli.RequestCounter;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -26,7 +27,9 @@ public final class WorkCount {
   }
 
   long read() throws IOException {
-    return isOfRequests() ? new RequestCounter(counter).count() : Long.parseLong(bytesWritten());
+    return isOfRequests()
+        ? new RequestCounter(counter).count()
+        : Long.parseLong(bytesWritten()) - ScratchFile.writtenBytes();
   }
 
   private static String bytesWritten() throws IOException {

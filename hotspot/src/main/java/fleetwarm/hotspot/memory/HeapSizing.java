@@ -10,7 +10,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmProcedure;
 
-/** Asks for a collection where the agent would leave the heap larger than plain java's. */
+/** Steps in where the agent would leave the heap larger than plain java's. */
 public final class HeapSizing {
   private static final String CAUSE = "CodeCache GC Threshold";
   private static final int MOST_CAUSES = 32;
@@ -20,6 +20,14 @@ public final class HeapSizing {
 
   /** The service waits for our collections for one part in so many. */
   private static final int SHARE = 100;
+
+  /** The percentage of the unused heap by which G1 grows for speed, and up to twice that. */
+  private static final String STEP = "G1ExpandByPercentOfAvailable";
+
+  private static final long USUAL_STEP = VmFlags.get(STEP);
+
+  /** For what the service has yet to take outside its heap. */
+  private static final long SPARED_BYTES = 96 << 20;
 
   private final boolean isSerial = VmFlags.isOn("UseSerialGC");
   private long size = Runtime.getRuntime().totalMemory();
@@ -35,6 +43,18 @@ public final class HeapSizing {
         && Runtime.getRuntime().totalMemory() > VmFlags.get("MinHeapSize")) {
       askAsTheCodeCache();
     }
+  }
+
+  /**
+   * Keeps G1's next step for speed within half of that room. A warm instance allocates faster than
+   * a cold one, and a seeder allocates more, so G1 grows where it would not under plain {@code
+   * java}. The heap still grows as far as its objects need.
+   */
+  public static void fitInto(long room) {
+    Runtime runtime = Runtime.getRuntime();
+    long percentBytes = Math.max(1, (runtime.maxMemory() - runtime.totalMemory()) / 100);
+    VmFlags.setUnlessGiven(
+        STEP, Math.clamp((room - SPARED_BYTES) / 4 / percentBytes, 0, USUAL_STEP));
   }
 
   /**

@@ -4,7 +4,6 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Native;
-import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmCompilers;
 
 /**
@@ -21,18 +20,15 @@ public final class Leftovers {
   private static final int SHARE = 100;
 
   /**
-   * Each costs up to 5 µs, while the service's {@code malloc} waits. The seeder of a Spring Boot
-   * service has up to 2,000. See journal/bugs/trim-holds-up-a-service.md.
+   * Each of a page or more costs up to 5 µs, while the service's {@code malloc} waits. The seeder
+   * of Keycloak has up to 2,000. See journal/bugs/trim-holds-up-a-service.md.
    */
-  private static final int MOST_FREE_BLOCKS = 5_000;
+  private static final int MOST_LARGE_BLOCKS = 5_000;
 
   /** Counting holds up {@code malloc} too, for up to 0.5 µs a block, however small that is. */
   private static final int MOST_COUNTED_BLOCKS = 50_000;
 
-  private static final int MALLINFO_BYTES = 40;
-  private static final int MALLINFO_ORDBLKS = 4;
-
-  private int freeBlocks;
+  private long freeBlocks;
   private long compiledNs;
   private long dueNs = System.nanoTime();
 
@@ -62,17 +58,11 @@ public final class Leftovers {
   }
 
   private boolean hasFewFreeBlocks() {
-    if (freeBlocks <= MOST_COUNTED_BLOCKS) {
-      freeBlocks = countFreeBlocks();
+    if (freeBlocks > MOST_COUNTED_BLOCKS) {
+      return false;
     }
-    return freeBlocks <= MOST_FREE_BLOCKS;
-  }
-
-  private static int countFreeBlocks() {
-    long counts = Raw.allocate(MALLINFO_BYTES);
-    Native.call(Native.function("mallinfo"), counts, 0, 0); // It returns a struct there.
-    int blocks = Raw.i4(counts + MALLINFO_ORDBLKS);
-    Raw.UNSAFE.freeMemory(counts);
-    return blocks;
+    FreeBlocks counted = FreeBlocks.count();
+    freeBlocks = counted.all();
+    return counted.large() <= MOST_LARGE_BLOCKS;
   }
 }

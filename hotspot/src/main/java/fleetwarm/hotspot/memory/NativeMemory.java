@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Memory from the C library, which counts against neither the heap nor the limit on direct buffers.
  * No collector frees it: blocks go back when they are freed, and tables then too if they are
- * unused.
+ * unused. Most blocks of a large pack lie on a disk, if there is one.
  */
 public final class NativeMemory implements Memory {
   /** Keeps all of a pack of 25,000 routines and 100 MB. Only what is filled takes memory. */
@@ -18,9 +18,42 @@ public final class NativeMemory implements Memory {
   private final List<NativeBlocks> made = new ArrayList<>();
   private final List<NativeInts.Remains> tables = new ArrayList<>();
 
+  private final ScratchFile file;
+  private volatile boolean isCramped;
+
+  public NativeMemory() {
+    // The first is meant for a disk, and is no place that a service watches.
+    this(List.of("/var/tmp", System.getProperty("java.io.tmpdir", "/tmp")));
+  }
+
+  NativeMemory(List<String> folders) {
+    file = new ScratchFile(folders);
+  }
+
+  /** Decides how many bytes of entries are to be kept here from now on. */
+  public long plan(MemoryBudget budget) {
+    long bytes = file.hasRoom() ? BUDGET_BYTES : budget.allowance(MemoryBudget.Use.ENTRIES, 0);
+    isCramped = bytes < BUDGET_BYTES;
+    return Math.min(bytes, BUDGET_BYTES);
+  }
+
+  /** Whether the plan has no disk, and too little memory for a large pack. */
+  public boolean isCramped() {
+    return isCramped;
+  }
+
+  /** What its blocks take that the kernel cannot take back. */
+  public synchronized long residentBytes() {
+    long bytes = 0;
+    for (NativeBlocks blocks : made) {
+      bytes += blocks.residentBytes();
+    }
+    return bytes;
+  }
+
   @Override
   public synchronized Blocks newBlocks() {
-    NativeBlocks blocks = new NativeBlocks();
+    NativeBlocks blocks = new NativeBlocks(file);
     made.add(blocks);
     return blocks;
   }

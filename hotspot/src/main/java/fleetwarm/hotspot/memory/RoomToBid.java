@@ -22,7 +22,7 @@ public final class RoomToBid {
   public static final String TOO_SHORT =
       "it ended before its memory had stopped growing for 10 s. Give it 384 MiB of room under its limit, or --seed";
 
-  private long roomAtGrowth = MemoryLimit.NONE;
+  private long roomAtGrowth = Long.MAX_VALUE;
   private long grewNs;
 
   /** Takes the bytes that are left under the limit. */

@@ -30,11 +30,6 @@ public final class SeedingRoom {
     hadReserveNs = nowNs;
   }
 
-  /** Whether a large compile may not fit. */
-  public static boolean isTight(long room) {
-    return room < 2 * LEAST_BYTES;
-  }
-
   /** While C2 works, one compile may use part of the reserve for a moment. */
   public boolean isUsedUp(long room, boolean isC2Waiting, long nowNs) {
     if (room >= RESERVE_BYTES) {

@@ -9,6 +9,7 @@ final class Totals {
   private final long[] outcomes = new long[Installation.Outcome.values().length];
   private long installNs;
   long lookNs;
+  long codeBytes;
   long lost;
   long wrongGuesses;
   long leftToC2;

@@ -121,6 +121,7 @@ final class CompilePlan {
   private Disuse disuse = new Disuse();
   private Stage stage = Stage.OPENING;
   private boolean hurries;
+  private boolean leavesOutLukewarm;
   private boolean hasInherited;
   private boolean hasInheritedEnough;
   private boolean hasHeard;
@@ -198,6 +199,13 @@ final class CompilePlan {
   void hurry() {
     hurries = true;
     stage = stage.lacksHotCode() ? stage : Stage.HOT;
+  }
+
+  /** For good, as their code would take memory that the service may need. */
+  void leaveOutLukewarm() {
+    leavesOutLukewarm = true;
+    lukewarm.clear();
+    early.clear();
   }
 
   /** Hears that a hot method of the last release is ready for C2. */
@@ -340,7 +348,7 @@ final class CompilePlan {
       return;
     } else if (hurries && askForHot(jit)) {
       busyNs = nowNs;
-    } else if ((stage != Stage.LUKEWARM || looksAgain) && findLukewarm(jit)) {
+    } else if ((stage != Stage.LUKEWARM || looksAgain) && !leavesOutLukewarm && findLukewarm(jit)) {
       // An heir's first list is made before its new methods have had their calls.
       looksAgain = stage != Stage.LUKEWARM && jit.isHeir();
       stage = Stage.LUKEWARM;

@@ -12,6 +12,7 @@ import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.NanChecks;
 import fleetwarm.hotspot.record.Receivers;
@@ -58,6 +59,9 @@ final class CompileReader implements Runnable {
   /** With so many compiled methods gone, it is worth a new session to forget their classes. */
   private static final int MANY_UNLOADED = 1000;
 
+  /** It asks the budget again when it keeps so much more. */
+  private static final long STEP_BYTES = 1 << 20;
+
   final Heir heir;
   final ProfileWriter profileWriter;
   final Refusals refusals = new Refusals();
@@ -102,6 +106,8 @@ final class CompileReader implements Runnable {
   private final CompilePlan plan;
   private int unloaded;
   private long trips;
+  private long codeBytes;
+  private long askAtBytes = STEP_BYTES;
   private long nextCount = COMPILES_BETWEEN_COUNTS;
   private long proxiesNs = System.nanoTime();
 
@@ -152,7 +158,7 @@ final class CompileReader implements Runnable {
     }
     try (Profiling profiling = new Profiling(setup.awaitsOperator() ? setup.log() : null, heir);
         Tap tap = openTap();
-        ExtraCompilers extra = new ExtraCompilers()) {
+        ExtraCompilers extra = new ExtraCompilers(setup.budget())) {
       opened = tap;
       Receivers.install();
       read(tap, profiling, extra);
@@ -256,6 +262,7 @@ final class CompileReader implements Runnable {
   private void advance(Session session, Profiling profiling) {
     Phase before = profiling.phase();
     profiling.look();
+    keepBudget(profiling);
     if (before == Phase.OPENING && profiling.phase() == Phase.PROFILING) {
       withheld.clear();
     }
@@ -274,6 +281,25 @@ final class CompileReader implements Runnable {
     hasSeenTraffic = plan.hasSeenTraffic();
     lacksCallers = plan.lacksCallers();
     stage = plan.stage();
+  }
+
+  /** Short of room, it profiles and compiles only what plain {@code java} would. */
+  private void keepBudget(Profiling profiling) {
+    // Plain java has about a third of both. See journal/one-owner-for-memory.md.
+    long keptBytes = (profiling.bytes() + codeBytes) / 3 * 2;
+    if (keptBytes < askAtBytes) {
+      return;
+    }
+    askAtBytes = keptBytes + STEP_BYTES;
+    if (askAtBytes > setup.budget().allowance(MemoryBudget.Use.SEEDING, keptBytes)) {
+      askAtBytes = Long.MAX_VALUE;
+      profiling.leaveOutColdMethods();
+      plan.leaveOutLukewarm();
+      setup
+          .log()
+          .println(
+              "fleetwarm: this seeder shares only hot code from now on, as its memory limit leaves little beside a full heap. Give it more memory for the rest.");
+    }
   }
 
   /** Answers the requests that are met, and tells whether that was the one to finish. */
@@ -375,6 +401,7 @@ final class CompileReader implements Runnable {
       boolean anyCodeWillDo = isLukewarm && !heir.sparesNothingOn(method);
       int place = plan.placeOf(id, compilation.id());
       withheld.add(new Finished(entry, compilation.id(), place, anyCodeWillDo));
+      codeBytes += entry.image().body().length;
       heir.hear(method);
       profileWriter.hear(compilation, entry, isLukewarm);
       refusals.shared(method.toString());

@@ -4,7 +4,7 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.Libjvm;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.memory.MemoryLimit;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.record.LargeCompiles;
 import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.VmFlags;
@@ -31,9 +31,14 @@ final class ExtraCompilers implements AutoCloseable {
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final int usual = Raw.i4(LIMIT);
   private final boolean mayAdd = usual > 0 && usual < MOST && !VmFlags.isGiven("CICompilerCount");
+  private final MemoryBudget budget;
   private int seats = usual;
   private long ranNs;
   private long waitedNs;
+
+  ExtraCompilers(MemoryBudget budget) {
+    this.budget = budget;
+  }
 
   /**
    * How many threads C2 should have, if one of the process's has run and waited for a core so long.
@@ -53,7 +58,7 @@ final class ExtraCompilers implements AutoCloseable {
     if (mayAdd && (ranNs == 0 || runsNs - ranNs >= JUDGE_NS)) {
       long waitsNs = CpuTime.waitedByThreadNs();
       int threads = threadsFor(cores, runsNs - ranNs, waitsNs - waitedNs);
-      allow(new MemoryLimit().room() < LEAST_ROOM_BYTES ? usual : Math.max(usual, threads));
+      allow(budget.room() < LEAST_ROOM_BYTES ? usual : Math.max(usual, threads));
       ranNs = runsNs;
       waitedNs = waitsNs;
     }

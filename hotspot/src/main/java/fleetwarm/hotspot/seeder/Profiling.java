@@ -33,6 +33,7 @@ final class Profiling implements AutoCloseable {
   private int lastCompile;
   private long facts;
   private long work;
+  private long bytes;
   private long nextNs = System.nanoTime();
 
   /** An operator who is to vouch should hear when it is too early for that. */
@@ -51,6 +52,16 @@ final class Profiling implements AutoCloseable {
 
   Phase phase() {
     return phase;
+  }
+
+  /** What all profiles took at the last census. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** From now on a method gets its profile as late as under plain {@code java}. */
+  void leaveOutColdMethods() {
+    thresholds.profileAsUsual();
   }
 
   /** Lets the heir work, which gives the plan its hottest methods, and may end the wait early. */
@@ -94,6 +105,7 @@ final class Profiling implements AutoCloseable {
     boolean idles = census.facts() == facts && census.work() - work < work / WHILE_IDLE;
     facts = census.facts();
     work = census.work();
+    bytes = census.bytes();
     long pauseNs = (idles ? WHILE_IDLE : WHILE_BUSY) * (System.nanoTime() - nowNs);
     long mostNs = phase == Phase.OPENING ? Settling.OPENING_NS : LONGEST_PAUSE_NS;
     nextNs = nowNs + Math.clamp(pauseNs, LEAST_PAUSE_NS, mostNs);

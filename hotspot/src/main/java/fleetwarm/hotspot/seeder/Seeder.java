@@ -8,6 +8,7 @@ import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Survey;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.role.Role;
@@ -45,7 +46,8 @@ public final class Seeder implements Role, Observer<World> {
       Division division,
       ProfileStore profileStore,
       PrintStream log,
-      Standing standing) {}
+      Standing standing,
+      MemoryBudget budget) {}
 
   private static final long REPORT_NS = 250_000_000;
   private static final long LONGEST_STOP_NS = 30_000_000_000L;
@@ -66,6 +68,7 @@ public final class Seeder implements Role, Observer<World> {
   private final Thread thread;
   private final Witness witness;
   private final ChildJvms children;
+  private final MemoryGuard guard;
   private final Ending ending = new Ending();
   private final Survey survey = new Survey();
   private final BitSet unsaved = new BitSet();
@@ -94,6 +97,7 @@ public final class Seeder implements Role, Observer<World> {
     thread.start();
     witness = new Witness(setup.evidence, setup.log, sharing, standing);
     children = new ChildJvms(/* countsOtherGroups= */ setup.evidence.isBatch());
+    guard = new MemoryGuard(setup.budget, this, standing);
   }
 
   @Override
@@ -168,7 +172,8 @@ public final class Seeder implements Role, Observer<World> {
         }
       }
     }
-    return Math.min(nextReportNs - nowNs, survey.work(nowNs));
+    long pauseNs = Math.min(nextReportNs - nowNs, survey.work(nowNs));
+    return Math.min(pauseNs, guard.work(System.nanoTime()));
   }
 
   /** A chosen seeder mostly gets no evidence, and would keep its place for good. */
@@ -311,11 +316,11 @@ public final class Seeder implements Role, Observer<World> {
     while (problem.isEmpty()
         && setup.profileStore.isBusy()
         && msSince(savingNs) < SAVE_AFTER_SIGNAL_MS) {
-      Thread.sleep(SIGNAL_CHECK_MS);
+      Thread.sleep(guardedMs());
     }
     if (!evidence.isEmpty()) {
       while (succeeds && ending.areHooksRunning()) {
-        Thread.sleep(SIGNAL_CHECK_MS);
+        Thread.sleep(guardedMs());
       }
       conclude(evidence);
       save(problem.isEmpty() ? System.nanoTime() : savingNs);
@@ -326,7 +331,7 @@ public final class Seeder implements Role, Observer<World> {
   private String lastEvidence(boolean succeeds) throws InterruptedException {
     for (long startNs = System.nanoTime();
         witness.isUndecided() && msSince(startNs) < LAST_WORD_MS; ) {
-      Thread.sleep(SIGNAL_CHECK_MS);
+      Thread.sleep(guardedMs());
     }
     String evidence =
         succeeds && setup.evidence.isBatch() ? setup.evidence.source() : witness.listen();
@@ -368,7 +373,7 @@ public final class Seeder implements Role, Observer<World> {
     }
     while (thread.isAlive()
         && msSince(startNs) < (ending.isSignalled() ? afterSignalMs : LAST_COMPILES_MS)) {
-      thread.join(SIGNAL_CHECK_MS);
+      thread.join(guardedMs());
       work(System.nanoTime()); // Entries wait on the service's heap until they are published.
     }
     reader.finish(0);
@@ -378,6 +383,7 @@ public final class Seeder implements Role, Observer<World> {
   /** Returns what is not saved, or "". A signal that comes meanwhile shortens the wait too. */
   private String save(long sinceNs) throws InterruptedException {
     while (true) {
+      var unused = guardedMs();
       long askedNs = System.nanoTime();
       String problem = sharing.save(SIGNAL_CHECK_MS);
       boolean isFinal = problem.isEmpty() || msSince(askedNs) < SIGNAL_CHECK_MS / 2;
@@ -385,6 +391,11 @@ public final class Seeder implements Role, Observer<World> {
         return problem;
       }
     }
+  }
+
+  /** Gives the guard its turn in the exit, and returns how long the next wait may be. */
+  private long guardedMs() {
+    return Math.clamp(guard.work(System.nanoTime()) / 1_000_000, 1, SIGNAL_CHECK_MS);
   }
 
   private static long msSince(long startNs) {

@@ -58,6 +58,10 @@ final class Thresholds {
     }
   }
 
+  void profileAsUsual() {
+    ofProfiles.restore();
+  }
+
   /** Brings back the JVM's own rules, as nobody makes room for more profiles from now on. */
   void restore() {
     ofC2.restore();

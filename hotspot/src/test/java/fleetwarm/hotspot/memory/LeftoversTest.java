@@ -25,6 +25,20 @@ class LeftoversTest {
   }
 
   @Test
+  void giveBackIfQuick_manyFreeBlocksThatAreSmall_trims() {
+    long[] small = LongStream.generate(() -> Raw.allocate(300)).limit(30_000).toArray();
+    freeEverySecondOf(1_000);
+    for (int i = 0; i < small.length; i += 2) {
+      Raw.UNSAFE.freeMemory(small[i]);
+    }
+    leftovers.giveBackIfQuick();
+    assertThat(untouchedShare()).isLessThan(0.5);
+    for (int i = 1; i < small.length; i += 2) {
+      Raw.UNSAFE.freeMemory(small[i]);
+    }
+  }
+
+  @Test
   void giveBackIfQuick_onceTooManyToCount_neverLooksAgain() {
     long[] small = LongStream.generate(() -> Raw.allocate(200)).limit(200_000).toArray();
     for (int first = 0; first < 2; first++) {

@@ -56,8 +56,39 @@ class MemoryLimitTest {
     assertThat(room()).isEqualTo(MemoryLimit.NONE);
   }
 
+  @Test
+  void firstVersionsLimitOnAHiddenParent_counts() throws IOException {
+    write("proc/self/cgroup", "4:memory:/task/app\n");
+    write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
+    write("sys/fs/cgroup/memory/memory.usage_in_bytes", "900\n");
+    write("sys/fs/cgroup/memory/memory.stat", "hierarchical_memory_limit 1000\n");
+
+    assertThat(room()).isEqualTo(100);
+  }
+
+  @Test
+  void limitThatThrottles_counts_andKernelsCachesAreRoom() throws IOException {
+    write("proc/self/cgroup", "0::/\n");
+    write("sys/fs/cgroup/memory.max", "max\n");
+    write("sys/fs/cgroup/memory.high", "1000\n");
+    write("sys/fs/cgroup/memory.current", "990\n");
+    write("sys/fs/cgroup/memory.stat", "slab_reclaimable 300\nslab_unreclaimable 50\n");
+
+    assertThat(room()).isEqualTo(310);
+  }
+
+  @Test
+  void machineWithLessLeftThanTheGroup_counts() throws IOException {
+    write("proc/self/cgroup", "0::/\n");
+    write("sys/fs/cgroup/memory.max", "102400\n");
+    write("proc/meminfo", "MemTotal:    900 kB\nMemAvailable:   7 kB\nSwapFree:   1 kB\n");
+
+    assertThat(new MemoryLimit(system.toFile()).get())
+        .isEqualTo(new MemoryLimit.Reading(102_400, 8_192));
+  }
+
   private long room() {
-    return new MemoryLimit(system.toFile()).room();
+    return new MemoryLimit(system.toFile()).get().room();
   }
 
   private void write(String path, String text) throws IOException {

@@ -7,13 +7,20 @@ import fleetwarm.codec.Blocks;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.HeapMemory;
 import fleetwarm.codec.Ints;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class NativeMemoryTest {
   private final Random random = new Random(1);
@@ -57,6 +64,7 @@ class NativeMemoryTest {
 
   @Test
   void blocks_mostlyFreedAndThenTidied_leaveResidentMemory() throws IOException {
+    Blocks blocks = new NativeMemory(List.of()).newBlocks();
     byte[] bytes = new byte[4_000];
     int[] all = new int[25_000];
     for (int i = 0; i < all.length; i++) {
@@ -74,6 +82,47 @@ class NativeMemoryTest {
     }
 
     assertThat(fullKb - residentKb()).as("of 100,000 kB").isGreaterThan(70_000);
+  }
+
+  @Test
+  void blocks_ofALargePack_lieInAFileWithoutAName(@TempDir(factory = OnDisk.class) Path folder)
+      throws IOException {
+    NativeMemory memory = new NativeMemory(List.of("/nowhere", "/dev/shm", folder.toString()));
+    Blocks own = memory.newBlocks();
+    int[] all = new int[25_000];
+    for (int i = 0; i < all.length; i++) {
+      all[i] = own.put(new Random(i).ints(1_000).toArray());
+    }
+
+    assertThat(memory.residentBytes()).as("of 100 MB").isLessThan(2 << 20);
+    assertThat(folder).isEmptyDirectory();
+    assertThat(openFilesIn(folder)).isEqualTo(1);
+    for (int i = all.length - 1; i >= 0; i--) {
+      assertThat(own.readInts(all[i])).isEqualTo(new Random(i).ints(1_000).toArray());
+      own.free(all[i]);
+    }
+    assertThat(openFilesIn(folder)).isZero();
+  }
+
+  /** The system's temporary folder may be in memory. */
+  static final class OnDisk implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("target").toRealPath(), "scratch");
+    }
+  }
+
+  private static long openFilesIn(Path folder) throws IOException {
+    long count = 0;
+    for (File descriptor : Objects.requireNonNull(new File("/proc/self/fd").listFiles())) {
+      try {
+        count += Files.readSymbolicLink(descriptor.toPath()).startsWith(folder) ? 1 : 0;
+      } catch (NoSuchFileException closedMeanwhile) {
+        // As the one that listed them is.
+      }
+    }
+    return count;
   }
 
   @Test

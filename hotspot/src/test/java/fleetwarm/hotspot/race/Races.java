@@ -5,6 +5,7 @@ import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.fingerprint.Launch;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.role.Standing;
 import fleetwarm.hotspot.seeder.Seeder;
 import fleetwarm.hotspot.vm.VmFlags;
@@ -76,7 +77,8 @@ public final class Races {
                       if (state == State.UNABLE) {
                         fail(Thread.currentThread(), new IllegalStateException(why));
                       }
-                    })),
+                    }),
+                new MemoryBudget()),
             new Sharing.Wiring(cache, () -> {}));
     Copy copy = new Copy();
     while (cache.entry == null) {

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.race;
 
+import fleetwarm.hotspot.memory.MemoryBudget;
+import fleetwarm.hotspot.memory.NativeMemory;
 import fleetwarm.hotspot.receiver.Receiver;
 import fleetwarm.sharing.Draft;
 import fleetwarm.sharing.Sharing;
@@ -28,7 +30,8 @@ final class Storm {
 
   /** Returns how many installs it has waited for. Others race with an upset. */
   int run() throws Exception {
-    Receiver receiver = new Receiver(new Sharing.Wiring(cache, () -> {}));
+    Receiver receiver =
+        new Receiver(new Sharing.Wiring(cache, () -> {}), new MemoryBudget(), new NativeMemory());
     repeat("receiver", 100_000, () -> receiver.work(System.nanoTime() + FAR_NS));
     repeat("caller", 10_000, () -> current.checkRoughly());
     repeat("collector", 20_000_000, System::gc);

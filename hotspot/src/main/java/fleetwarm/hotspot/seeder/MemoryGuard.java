@@ -1,8 +1,8 @@
-package fleetwarm.hotspot.instance;
+package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.memory.HeapSizing;
 import fleetwarm.hotspot.memory.Leftovers;
-import fleetwarm.hotspot.memory.MemoryLimit;
+import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.memory.SeedingRoom;
 import fleetwarm.hotspot.record.CompileSize;
 import fleetwarm.hotspot.role.Role;
@@ -16,22 +16,25 @@ final class MemoryGuard {
   private static final long LOOK_NS = 100_000_000;
   private static final long CLOSE_LOOK_NS = 20_000_000;
 
-  private final MemoryLimit limit = new MemoryLimit();
   private final SeedingRoom room = new SeedingRoom(System.nanoTime());
   private final Leftovers leftovers = new Leftovers();
   private final HeapSizing heap = new HeapSizing();
+  private final MemoryBudget budget;
   private final Role seeder;
   private final Standing standing;
   private long dueNs = System.nanoTime();
   private long pauseNs = Long.MAX_VALUE;
   private boolean hasStopped;
 
-  MemoryGuard(Role seeder, Standing standing) {
+  MemoryGuard(MemoryBudget budget, Role seeder, Standing standing) {
+    this.budget = budget;
     this.seeder = seeder;
     this.standing = standing;
   }
 
-  /** Call it several times a second. Returns the longest pause that it can bear. */
+  /**
+   * Call it several times a second, also in the exit. Returns the longest pause that it can bear.
+   */
   long work(long nowNs) {
     if (nowNs - dueNs < 0) {
       return pauseNs;
@@ -39,17 +42,17 @@ final class MemoryGuard {
     if (heap.hasGrown(nowNs) && makesEntries()) {
       heap.collect();
     }
-    long left = limit.room();
+    long left = budget.room();
     boolean runsOut = room.isRunningOut(left);
     if (left < SeedingRoom.RESERVE_BYTES && CompileSize.OF_C2.hasLongOne() && runsOut) {
       CompileSize.OF_C2.giveUp();
     }
     if (runsOut || (left < SeedingRoom.RESERVE_BYTES && !hasStopped)) {
       leftovers.giveBack();
-      left = limit.room();
+      left = budget.room();
     } else if (leftovers.havePiledUp(nowNs)) {
       leftovers.giveBackIfQuick();
-      left = limit.room();
+      left = budget.room();
     }
     if (!hasStopped && (runsOut || room.isUsedUp(left, seeder.keepsC2Waiting(), nowNs))) {
       hasStopped = true;
@@ -57,11 +60,13 @@ final class MemoryGuard {
       seeder.close();
       HeapSizing.reconsider();
     }
+    // C2 and its reader draw out the pauses, for which G1 would double the heap.
+    HeapSizing.fitInto(makesEntries() ? 0 : left);
     if (hasStopped) {
-      CompileSize.inlineLittle(SeedingRoom.isTight(left));
+      CompileSize.inlineLittle(MemoryBudget.isTight(left));
     }
-    dueNs = nowNs + (runsOut || SeedingRoom.isTight(left) ? CLOSE_LOOK_NS : LOOK_NS);
-    pauseNs = left < SeedingRoom.RESERVE_BYTES ? dueNs - nowNs : Long.MAX_VALUE;
+    dueNs = nowNs + (runsOut || MemoryBudget.isTight(left) ? CLOSE_LOOK_NS : LOOK_NS);
+    pauseNs = Math.max(dueNs - nowNs, MemoryBudget.pauseNs(left));
     return pauseNs;
   }
 
