@@ -4,7 +4,7 @@
 
 E12, B5. False success: `Sharing.save` returns "" for code that no node has.
 
-Trigger: an embedder submits code for a routine that has local code already, and one of the two then ends: by `slot.lose(FOR_GOOD)`, by a broken claim, or because it was stale when it was submitted. The other one runs on, but if its publish has not left yet, it is withdrawn. `save` returns "", and the next process gets nothing. The case keeps the publish waiting by a restart of the cache.
+Trigger: an embedder submits code for a routine that has local code already, and one of the two then ends: by `slot.lose(FOR_GOOD)`, by a broken claim, or because it was stale when it was submitted. The other one runs on, but if its publish has not left yet, it is withdrawn. `save` returns "", and the next process gets nothing. The case keeps the publish waiting by a restart of the cache. With a sound cache, just after the start, it showed once of once in each order.
 
 Cause: `Gate.end` calls `Slot.disownDraft` for any local code, and that withdraws the slot's one draft without asking which code it is of. `Slot.submit` promises to leave out only code that is itself discarded.
 
