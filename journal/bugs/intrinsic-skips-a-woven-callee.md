@@ -8,6 +8,8 @@
 
 **Fix.** `capture/Skipped` follows each call from a replaced method, except on a straight way to a throw, which an intrinsic leaves to the interpreter. It claims each method, and lists one of each class in the code, so that a redefinition discards that. It takes the place of `capture/Builders`.
 
+**What failed.** The first version followed no call from a synchronized method, as it took those for ones that the interpreter replaces. That lost the claims behind a `StringBuffer`, and the case now has one.
+
 **Cost.** [The numbers](../unclaimed-facts.md#what-it-costs).
 
 **Test.** `faults/claims/intrinsic-skips-a-woven-callee`.

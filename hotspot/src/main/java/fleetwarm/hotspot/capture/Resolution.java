@@ -125,6 +125,14 @@ final class Resolution {
       return user.mirror();
     }
     Class<?> type = type(name, user.loader(), true);
+    for (VmClass ancestor :
+        type == null
+            ? List.<VmClass>of()
+            : user.lineage(/* withBuiltIn= */ !user.loader().isBuiltIn())) {
+      if (!ancestor.refersTo(type) && ancestor.isCalled(name)) {
+        throw new Refusal(Reason.UNTRACED, "an archive could give a supertype in a class's place");
+      }
+    }
     if (type != null
         && needsExport(type, user.mirror())
         && Exported.isExported(type, user.mirror())) {
@@ -134,8 +142,8 @@ final class Resolution {
   }
 
   private @Nullable Class<?> type(String name, VmLoader loader, boolean asks) throws Refusal {
-    long bound = loader.bound(name);
-    Class<?> type = bound != 0 || asks ? naming.seenAt(bound) : namesake(name, loader);
+    Class<?> type = naming.seenAt(loader.bound(name));
+    type = type != null || asks ? type : namesake(name, loader);
     if (type != null && (asks || naming.isTrusted(type))) {
       Name named = naming.of(type);
       boolean sure = isTheJdks(name) && (!asks || loader.isBuiltIn());

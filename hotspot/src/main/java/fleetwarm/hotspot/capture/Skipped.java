@@ -72,13 +72,18 @@ final class Skipped {
       return true;
     }
     met.put(method.address, method);
-    skipped.add(method);
     Class<?> holder = method.holder.mirror();
-    if (!Jdk.link(holder)
-        || !naming.origins.provenance.isAsInItsFile(holder, method.name(), method.descriptor())) {
+    if (!Jdk.link(holder)) {
       return false;
     }
-    for (VmSite site : method.isInterpreted() ? method.bytecode().sites() : List.<VmSite>of()) {
+    if (method.isBuiltIntoTheInterpreter()) {
+      return true; // No tier runs its instructions.
+    }
+    if (!naming.origins.provenance.isAsInItsFile(holder, method.name(), method.descriptor())) {
+      return false;
+    }
+    skipped.add(method);
+    for (VmSite site : method.bytecode().sites()) {
       if (site.isCall()
           && !site.callsHandle()
           && !site.leadsToThrow()

@@ -1,0 +1,3 @@
+public interface Rates {
+  int SURCHARGE = Integer.getInteger("surcharge", 50);
+}
