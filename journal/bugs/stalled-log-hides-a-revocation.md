@@ -1,15 +1,13 @@
-# A stalled log and one outage keep a KeyedCache from hearing of a revocation (open)
+# A stalled log and one outage kept a KeyedCache from hearing of a revocation
 
 **Found by** a model tester, at 642e7c48.
 
-**Promise:** E13 with O25 and O26. After a `revoke`, both APIs drop cached code, and an instance that was cut off does so when the cache is back.
+**Showed as.** A program's standard error was a full pipe. The cache was away for a moment, and the build was then revoked. `get` went on giving revoked code, in 3 of 3 runs.
 
-**Severity:** wrong answer. `get` goes on giving revoked code for as long as the log is stalled. `revoke` exits with 0, unless it has `--expect`.
+**Cause.** The warning that the cache is away was printed on the follower's thread, which never polled again. Only the agent had a `Log` that cannot block.
 
-**Trigger:** A program with a `KeyedCache` has a full pipe as its standard error, as when a log collector hangs. It writes nothing there itself, and serves on. The cache is away for a moment, comes back, and the build is revoked.
+**Fix.** `Log` has moved to the client. `ClientTransport` puts it before any stream that it is given, and so does the default of `Receiver.warn`.
 
-**Cause:** `ClientTransport.Arrivals.warn` prints "the cache is away" on the follower's thread, inside the lock of the client's `Inbox`. That thread never polls again. Any other warning does the same, also from the publisher's thread, which then holds that lock. `stalled-log-holds-a-seeders-exit` gave only the agent a `Log` that cannot block. `KeyedCache` and the manual's wiring of `Sharing` print to `System.err`, and by reading so does the small runtime.
+**Cost.** A warning starts a thread. The first that meets a stalled log holds its caller up for a second. With the default of `Receiver.warn`, each does.
 
-**Seen:** 3 of 3. Controls, with a log that is read or with no outage: 0 of 3 each.
-
-**Test.** `faults/client/stalled-log-hides-a-revocation`, an expected failure.
+**Test.** `faults/client/stalled-log-hides-a-revocation`.

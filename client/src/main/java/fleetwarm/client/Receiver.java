@@ -57,6 +57,6 @@ public interface Receiver {
    * it, or one of the client's threads has met an exception.
    */
   default void warn(String message) {
-    System.err.println("fleetwarm: " + message);
+    Log.over(System.err).println("fleetwarm: " + message);
   }
 }

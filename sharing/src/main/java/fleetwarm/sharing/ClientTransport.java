@@ -2,6 +2,7 @@ package fleetwarm.sharing;
 
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.CopyingReceiver;
+import fleetwarm.client.Log;
 import fleetwarm.client.Publication;
 import fleetwarm.client.SignOfLife;
 import fleetwarm.codec.Memory;
@@ -32,7 +33,7 @@ public final class ClientTransport implements Transport {
   /** The client's thread calls {@code config}, which may read the key and hash the build. */
   public ClientTransport(Callable<CacheClient.Config> config, PrintStream log) {
     this.config = config;
-    this.log = log;
+    this.log = Log.over(log);
   }
 
   @Override
@@ -305,7 +306,7 @@ public final class ClientTransport implements Transport {
     @Override
     public void revoked() {
       revoked = true;
-      inbox.tick(); // First, as the log may block.
+      inbox.tick(); // First, as a stalled log takes a moment.
       warn(
           "the build's shared code is revoked, so all code is compiled here. To share again, deploy under a new --name.");
     }

@@ -1,21 +1,24 @@
 package fleetwarm.hotspot.instance;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import fleetwarm.client.Log;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintStream;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * The group of all our threads. It lies beside the service's, which so neither counts nor
  * interrupts them, and what they throw ends here. A thread that one of them makes joins it too.
  */
-final class OwnThreads extends ThreadGroup {
+final class OwnThreads extends ThreadGroup implements ThreadFactory {
   /** Resolved now: that takes heap, which may be gone when it is needed. */
   private static final Class<?> NO_MEMORY = OutOfMemoryError.class;
 
   /** The service's -Xss may be too small for us. */
   static final long STACK_BYTES = 1 << 20;
 
-  final PrintStream log = new PrintStream(new Log(this), true, UTF_8);
+  /** Not System.err, which the service may replace, lock or send to its logger. */
+  final PrintStream log = Log.over(new FileOutputStream(FileDescriptor.err), this);
 
   OwnThreads() {
     super(root(), "fleetwarm");
@@ -24,6 +27,12 @@ final class OwnThreads extends ThreadGroup {
   /** A thread that has none of its maker's thread-local values, and not its class loader. */
   Thread newThread(String job, Runnable body) {
     return setApart(new Thread(this, body, "fleetwarm-" + job, STACK_BYTES, false));
+  }
+
+  /** For the log. */
+  @Override
+  public Thread newThread(Runnable body) {
+    return newThread("log", body);
   }
 
   static Thread setApart(Thread thread) {

@@ -1,28 +1,46 @@
-package fleetwarm.hotspot.instance;
+package fleetwarm.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.concurrent.ThreadFactory;
 
 /**
- * Standard error, for threads that must go on when nobody reads it. A thread of its own does the
- * writing, and lives only while there is text. Lines that find 64 KB waiting are lost.
+ * A stream for threads that must go on when nobody reads it. A thread of its own does the writing,
+ * and lives only while there is text. Lines that find 64 KB waiting are lost.
  */
-final class Log extends OutputStream implements Runnable {
+public final class Log extends OutputStream implements Runnable {
   private static final int PATIENCE_MS = 1_000;
   private static final int MOST_WAITING_BYTES = 64 << 10;
 
-  /** Not System.err, which the service may replace, lock or send to its logger. */
-  private final OutputStream out = new FileOutputStream(FileDescriptor.err);
-
+  private final OutputStream out;
   private final ByteArrayOutputStream waiting = new ByteArrayOutputStream();
-  private final OwnThreads threads;
+  private final ThreadFactory threads;
   private boolean hasWriter;
 
-  Log(OwnThreads threads) {
+  private Log(OutputStream out, ThreadFactory threads) {
+    this.out = out;
     this.threads = threads;
+  }
+
+  public static PrintStream over(OutputStream out) {
+    return over(out, new Writers());
+  }
+
+  public static PrintStream over(OutputStream out, ThreadFactory threads) {
+    return new PrintStream(new Log(out, threads), true, UTF_8);
+  }
+
+  private static final class Writers implements ThreadFactory {
+    @Override
+    public Thread newThread(Runnable body) {
+      Thread thread = new Thread(body, "fleetwarm-log");
+      thread.setDaemon(true);
+      return thread;
+    }
   }
 
   @Override
@@ -41,7 +59,7 @@ final class Log extends OutputStream implements Runnable {
       if (hasWriter) {
         return;
       }
-      writer = threads.newThread("log", this);
+      writer = threads.newThread(this);
       hasWriter = true;
     }
     try {
@@ -59,6 +77,7 @@ final class Log extends OutputStream implements Runnable {
     try {
       for (byte[] text = take(); text.length > 0; text = take()) {
         out.write(text);
+        out.flush();
       }
     } catch (IOException | OutOfMemoryError unwritten) {
       synchronized (waiting) {
