@@ -1,13 +1,13 @@
-# If a node cannot write to its folder packs/, it gives no start a pack of over 1 MiB, though its store and its disk are sound (open)
+# An unusable folder of packs stopped all large starts
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** C40, C7. **Severity:** cold.
+**Showed as.** `packs/` was a link to a scratch disk that had been emptied. Each node said "no room for packs", and no start of a 4 MB build got its pack, in 2 of 2 runs.
 
-**Trigger.** `packs/` in the data folder is a link to a scratch disk, and that disk has been emptied, as by a reboot. Each node then answers 503 "no room for packs", although its store is sound and its disk has room. No start of a 4 MB build gets a pack. Stored packs are only a copy, and a node with too little room to store them serves without them.
+**Cause.** A draft that could not be created counted as a full disk, and each new try asked for a draft again.
 
-**Cause.** `serve/Spool.create` fails in `Files.createDirectories`. `Edition.fail` then calls `noteFailure`, as for a full disk. `PackJob.start` asks for a draft again at each try, and never falls back to an unnamed file. Any other failure to create a file there takes the same path (not run).
+**Fix.** After any failure to write a draft, the node stores no pack for a minute, and serves from unnamed files. Only a failure of those counts as a full disk.
 
-**Seen** in 2 of 2, control 0 of 2. A plain deletion of the folder is mended.
+**Cost.** One pack a minute is begun twice while the folder stays unusable.
 
-**Test.** `faults/disk/unusable-folder-of-packs-stops-large-starts`, an expected failure.
+**Test.** `faults/disk/unusable-folder-of-packs-stops-large-starts`.

@@ -264,7 +264,10 @@ final class Edition {
 
   private void fail(IOException cause) {
     context.log().warn("cannot write a pack: {}", cause.toString());
-    if (!(cause instanceof Spool.OutOfFiles)) {
+    boolean isOfTheDisk = !(cause instanceof Spool.OutOfFiles);
+    if (isOfTheDisk && draft != null) {
+      context.room().spool.packs.noteUnusable();
+    } else if (isOfTheDisk) {
       context.room().spool.noteFailure();
     }
     close();

@@ -37,6 +37,9 @@ final class PackFolder {
   private static final Pattern NAME =
       Pattern.compile("([0-9a-f]{64})\\.([0-9]{1,18})\\.([0-9a-f]{1,16})\\.([0-9]{1,18})");
 
+  /** After a draft has failed, packs are served from unnamed files for so long. */
+  private static final long UNUSABLE_MS = 60_000;
+
   private static final String DRAFT = "draft.";
 
   private final Path folder;
@@ -50,6 +53,7 @@ final class PackFolder {
 
   private long bytes;
   private long lastNumber;
+  private volatile long unusableUntilMs = Long.MIN_VALUE;
 
   PackFolder(
       Path folder, long limitBytes, LongSupplier freeBytes, LongSupplier clockMs, Waits waits) {
@@ -112,7 +116,13 @@ final class PackFolder {
   boolean takes(BuildId build, String cohort) {
     long cohorts = of(build).stream().map(pack -> pack.cohortTag).distinct().count();
     return (cohorts < COHORTS_PER_BUILD || !of(build, cohort).isEmpty())
-        && freeBytes.getAsLong() > SPARE_BYTES - bytes();
+        && freeBytes.getAsLong() > SPARE_BYTES - bytes()
+        && clockMs.getAsLong() >= unusableUntilMs;
+  }
+
+  /** A draft could not be written. The folder may lie on another disk than all else. */
+  void noteUnusable() {
+    unusableUntilMs = clockMs.getAsLong() + UNUSABLE_MS;
   }
 
   /** What can be added before any pack has to go; negative if some have to go now. */
