@@ -33,8 +33,10 @@ final class Peer {
   /** Whether the present call has gone unanswered for longer than its link explains. */
   boolean isLate;
 
-  /** How long its last reply took to begin. */
+  /** How long its last two replies took to begin, at least. One alone may have met an outage. */
   long roundTripMs;
+
+  private long lastRoundTripMs = Long.MAX_VALUE;
 
   @Nullable Round lastRound;
 
@@ -99,5 +101,10 @@ final class Peer {
 
   private String note() {
     return "peer " + member;
+  }
+
+  void noteRoundTrip(long ms) {
+    roundTripMs = Math.min(ms, lastRoundTripMs);
+    lastRoundTripMs = ms;
   }
 }

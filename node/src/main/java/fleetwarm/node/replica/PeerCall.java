@@ -54,7 +54,7 @@ final class PeerCall {
     if (silenceMs >= GIVE_UP_MS) {
       tries.forEach(each -> each.giveUp.run());
       tries.clear();
-      peer.roundTripMs = 0;
+      peer.noteRoundTrip(0);
       onFailure.run();
     } else if (host.nowMs() >= nextTryMs) {
       send();
@@ -91,7 +91,7 @@ final class PeerCall {
       peer.isLate = false;
       if (!hasBegun) {
         hasBegun = true;
-        peer.roundTripMs = heardMs - sentMs;
+        peer.noteRoundTrip(heardMs - sentMs);
       }
     }
 
