@@ -1,13 +1,13 @@
-# When 800 instances of a new release start beside 10,000 stored builds, its saved entries reach them many seconds late (open)
+# A new release's herd delayed its own feed beside many builds
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** B7, C4, C5. **Severity:** late. No fault is needed.
+**Showed as.** 800 instances of an unseeded release started beside 10,000 idle builds. Its saved entries reached them up to 34 s late, in 3 of 3 runs.
 
-**Trigger:** with the fleet key, 800 instances of an unseeded release start while 10,000 idle builds are stored. Its saved entries then reach them up to 34 s late.
+**Cause.** Each such start asks for the nearest build, and `BuildRecords.nearest` compared the traits of every build. From about 7,500 builds those came from the disk. The requests also filled the queue of the threads that write busy feeds.
 
-**Cause:** each such start asks for the nearest build (`Comparison`). `BuildRecords.nearest` reads and compares the traits of every build for each request, and shares no answer. From about 7,500 builds they overflow their 16 MiB `BuildCache`, and come from the disk. `Service.hints` queues these requests on the `bulk` threads, behind which `Channel.wake` puts each feed that is being seeded. Clients race the request to all nodes, and try it eight times. `nearest` took 52% of a node's time, and all its overload.
+**Fix.** `Kinship` lists each owner's builds by program and by release, and reads only the builds that have changed since the last question. A request compares 96 builds at most. Hints take one thread at a time, so feeds pass them. The search for inherited profiles and the stamps of a publish walked all builds too, and now use that list or `Shelf.loggedAfter`.
 
-**Seen:** 3 of 3 (8,000 and 10,000 builds). Worst feed beside 0, 1,000 and 3,000 builds: 0.3, 0.2 and 0.7 s.
+**Cost.** The nearest build is one of the latest 32 with the same release, with the same program, or of the same owner. An older one that is nearer is no longer named. A node's first such request reads every build's notes once.
 
-**Test.** `faults/deadlines/new-release-stalls-feeds-among-many-builds`, an expected failure.
+**Test.** `BuildRecordsTest` and `LaneTest`. By hand, `faults/deadlines/new-release-stalls-feeds-among-many-builds`.

@@ -34,13 +34,12 @@ final class BuildRecords {
   /** The builds that a status has room for, and the owners of those that it has not. */
   record Selection(List<BuildRecord> builds, Set<String> crowdedOwners) {}
 
-  private final Shelf shelf;
+  private final Kinship kinship;
   private final BuildCache<BuildRecord> records;
   private final BuildCache<Traits> traits;
   private final BuildCache<Long> counts;
 
   BuildRecords(Shelf shelf) {
-    this.shelf = shelf;
     records =
         new BuildCache<>(
             40 << 20, build -> BuildRecord.read(shelf, build), each -> 2 * each.statusBytes());
@@ -50,6 +49,7 @@ final class BuildRecords {
             build -> BuildRecord.readTraits(shelf, build),
             each -> 2L * each.text().length());
     counts = new BuildCache<>(16 << 20, build -> BuildRecord.countCode(shelf, build), each -> 0);
+    kinship = new Kinship(shelf, records::of);
   }
 
   BuildRecord of(Holding build) {
@@ -122,16 +122,9 @@ final class BuildRecords {
     return new Selection(page, Set.of());
   }
 
-  /** The builds with entries that have this one's owner, as far as a status has room for them. */
-  List<BuildRecord> kinOf(Hash fingerprint) {
-    String owner = Scope.ownerOf(fingerprint);
-    return select(
-            shelf.builds().stream()
-                .filter(build -> build.entries() > 0)
-                .filter(build -> Scope.ownerOf(build.id().fingerprint()).equals(owner))
-                .sorted(Comparator.comparingLong(Holding::lastSequence).reversed())
-                .toList())
-        .builds();
+  /** The builds of this one's owner and a program, as far as a status has room for them. */
+  List<BuildRecord> kinOf(Hash fingerprint, String program) {
+    return select(kinship.ofProgram(fingerprint, program)).builds();
   }
 
   /**
@@ -140,7 +133,7 @@ final class BuildRecords {
    */
   Answer.Nearest nearest(Request.Nearest request) {
     record Seeded(BuildRecord build, Traits traits) {}
-    return kinOf(request.fingerprint()).stream()
+    return select(kinship.near(request.fingerprint(), request.traits())).builds().stream()
         .filter(
             build -> build.codeEntries() > 0 && !build.fingerprint().equals(request.fingerprint()))
         .map(build -> new Seeded(build, traits.of(build.held())))

@@ -47,7 +47,7 @@ final class Forebears {
 
   Found find(Inherit heir) {
     long nowMs = System.currentTimeMillis();
-    return records.kinOf(heir.fingerprint()).stream()
+    return records.kinOf(heir.fingerprint(), heir.program()).stream()
         .filter(build -> isOfItsService(build, heir))
         .flatMap(this::candidatesIn)
         .max(
@@ -65,7 +65,6 @@ final class Forebears {
     BuildNotes notes = build.notes();
     List<String> names = notes.names().isEmpty() ? List.of("") : notes.names();
     return !notes.revoked()
-        && notes.programs().contains(heir.program())
         && (!owner.isEmpty()
             || names.stream()
                 .map(BuildName::stemOf)

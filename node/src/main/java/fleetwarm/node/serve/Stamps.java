@@ -133,8 +133,8 @@ final class Stamps {
    */
   private long next(String owner, Store store) {
     long read = readTo.getOrDefault(owner, 0L);
-    for (Holding build : store.shelf().builds()) {
-      if (build.lastSequence() > read && Scope.ownerOf(build.id().fingerprint()).equals(owner)) {
+    for (Holding build : store.shelf().loggedAfter(read)) {
+      if (Scope.ownerOf(build.id().fingerprint()).equals(owner)) {
         for (Listing stamp : store.shelf().listings(build.id(), ROUTINE)) {
           highest = Math.max(highest, isOfAMilestone(stamp) ? stamp.hotness() : 0);
         }

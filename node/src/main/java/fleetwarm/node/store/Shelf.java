@@ -30,6 +30,7 @@ public final class Shelf {
 
   private final Disk disk;
   private final Map<Hash, Holding> builds = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, Holding> byLastRecord = new TreeMap<>();
 
   Shelf(Disk disk) {
     this.disk = disk;
@@ -42,8 +43,17 @@ public final class Shelf {
         });
   }
 
-  void show(Holding build) {
-    builds.put(build.id().fingerprint(), build);
+  synchronized void show(Holding build) {
+    Holding before = builds.put(build.id().fingerprint(), build);
+    if (before != null) {
+      byLastRecord.remove(before.lastSequence(), before);
+    }
+    byLastRecord.put(build.lastSequence(), build);
+  }
+
+  /** The builds whose last record of the log comes after this one, in that order. */
+  public synchronized List<Holding> loggedAfter(long sequence) {
+    return List.copyOf(byLastRecord.tailMap(sequence, false).values());
   }
 
   /** A build that nobody has published or retired is empty, in epoch 0. */
