@@ -1,13 +1,13 @@
-# After two of five nodes were paused for 10 s, their followers' new connections keep all nodes overloaded (open)
+# After a pause of two nodes, followers' reconnects kept all nodes overloaded
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** B7, C5. **Severity:** late, long after the fault.
+**Showed as.** 7,500 idle followers used 74% of five small nodes, of which two paused for 10 s. Forty seconds later fetches still took 4 s, at 7,000 connections a second.
 
-**Trigger:** 7,500 idle followers use 74% of five nodes of 0.2 core. Two pause for 10 s. Forty seconds later fetches still take 4 s.
+**Cause.** New connections took the event loops from heartbeats and from peers. So rounds between the nodes were late, heartbeats stayed out, and each follower that missed one made up to five new connections. A race that was won counted as a success, so nothing backed off.
 
-**Cause:** a poll that is silent for 800 ms (`Following.ask`) starts a `Race`, which dials another node every 200 ms. `SocketNodes.keepOnly` then resets all losers, the kept connection too. A race that is won counts as success, so `Backoff` never grows. Connections rise from 165 to 7,000 a second, and fill each accept queue (4,096). The two `server` threads, which also answer peers, take 66% of the CPU time. So polls stay silent, and `Channels.beat` withholds all heartbeats after a round of over 300 ms.
+**Fix.** A node serves peers and the connections that it has before new ones, and sends heartbeats by the clock. A client's `Budget` limits its hedges, and it heeds the delay that a refusal names. [The design](../overload.md) has the numbers.
 
-**Seen:** 2 of 2 at 0.2 core; recovered 7 of 7 at 0.24 or more. `light/` only makes the library's threads virtual, and omits the idle publisher.
+**Cost.** A follower that has had to move many times within a minute waits 1.2 s for a heartbeat in place of 0.8 s.
 
-**Test.** `faults/deadlines/followers-storm-outlasts-a-pause`, an expected failure.
+**Test.** `DoorTest`, `LaneTest`, and in `FollowingTest` `idle_allNodesLoseEveryOtherHeartbeat...`, `outage_ofFiveNodesForLong...` and `refusal_...`. By hand, `faults/deadlines/followers-storm-outlasts-a-pause`, also with `CLIENTS` set to an installation of 160ad050.

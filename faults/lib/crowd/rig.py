@@ -21,6 +21,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LAUNCHER = Path(sys.argv[1]).resolve()
 HOME = LAUNCHER.parent / "target/fleetwarm" if (LAUNCHER.parent / "pom.xml").exists() else LAUNCHER.parent
+# The installation whose library the clients use, which may be an earlier release.
+CLIENTS = os.environ.get("CLIENTS", HOME)
 JDK = Path(os.environ["JAVA_HOME"])
 WORK = Path(tempfile.mkdtemp())
 CORES = sorted(os.sched_getaffinity(0))
@@ -201,7 +203,7 @@ class Nodes:
 
 def compiled(name, sources):
     if not (WORK / name).exists():
-        command = [JDK / "bin/javac", "-nowarn", "-proc:none", "-d", WORK / name, "-cp", f"{HOME}/lib/tools/*"]
+        command = [JDK / "bin/javac", "-nowarn", "-proc:none", "-d", WORK / name, "-cp", f"{CLIENTS}/lib/tools/*"]
         subprocess.run([*command, *sources], check=True)
     return f"{WORK / name}:"
 
@@ -211,7 +213,7 @@ class Fleet:
 
     def __init__(self, nodes, cores, heap="2g", light=False, options=()):
         path = compiled("light", (HERE / "light").rglob("*.java")) if light else ""
-        path += compiled("classes", HERE.glob("*.java")) + f"{HOME}/lib/tools/*"
+        path += compiled("classes", HERE.glob("*.java")) + f"{CLIENTS}/lib/tools/*"
         options = [f"-Xmx{heap}", "-Xss256k", "-XX:+UseG1GC", "-XX:-UsePerfData", f"-Dlight={light}", *options]
         words = [JDK / "bin/java", *options, "-cp", path, "Fleet", ",".join(nodes.names), nodes.key]
         self.process = spawn(cores, *words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)

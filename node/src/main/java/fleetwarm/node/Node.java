@@ -4,6 +4,7 @@ import fleetwarm.node.disk.Descriptors;
 import fleetwarm.node.disk.DiskException;
 import fleetwarm.node.disk.RocksDisk;
 import fleetwarm.node.disk.Waits;
+import fleetwarm.node.http.Door;
 import fleetwarm.node.http.PeerNetwork;
 import fleetwarm.node.http.Server;
 import fleetwarm.node.replica.Host;
@@ -19,7 +20,6 @@ import fleetwarm.node.serve.Spool;
 import fleetwarm.node.serve.Steps;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Sealer;
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -40,7 +40,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable RocksDisk disk;
   private @Nullable ReplicaThread replicaThread;
   private @Nullable Spool spool;
-  private @Nullable Channel listener;
+  private @Nullable Door door;
   private @Nullable Regrowth regrowth;
   private volatile Standing standing = Standing.FORMING;
   private long complainAtMs = nowMs() + PATIENCE_MS;
@@ -107,9 +107,9 @@ public final class Node implements AutoCloseable {
             Node::nowMs,
             log);
     Service service = new Service(context, this::standing, InstantSource.system());
-    listener =
+    door =
         new Server(service, context, replica::sender, descriptors.connections(), this::onBug)
-            .listen(settings.listen(), threads.serverLoops);
+            .listen(settings.listen(), threads.serverLoops, threads.peerLoop.next());
     threads.onReplicaEvery(
         Replica.TICK_MS,
         () -> {
@@ -194,8 +194,8 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
-      if (listener != null && listener.isOpen()) {
-        listener.close().await(1, TimeUnit.SECONDS);
+      if (door != null) {
+        door.close();
       }
       noteCleanStop();
       if (threads.stop() && disk != null) {

@@ -31,7 +31,7 @@ final class Threads {
   /** Few, so that each has several requests to handle when it wakes. */
   final EventLoopGroup serverLoops = loops("server", Math.max(2, Math.min(CORES / 4, 4)));
 
-  /** Apart from the server's, so that a herd does not delay pulling. */
+  /** Apart from the server's, so that a herd delays neither its own pulls nor its peers'. */
   final EventLoopGroup peerLoop = loops("peers", 1);
 
   private final ScheduledExecutorService replicaPool = scheduler("replica");

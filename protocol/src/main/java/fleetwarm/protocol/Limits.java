@@ -13,6 +13,9 @@ public final class Limits {
   /** Marks the answer of a node that has no room to keep the connection, and so holds no poll. */
   public static final String FULL_HEADER = "fleetwarm-full";
 
+  /** The header of a request whose new connection may pass those of a crowd (RFC 9218). */
+  public static final String URGENT = "Priority: u=1";
+
   /** One sealed frame, and so one request body. */
   public static final int FRAME_BYTES = 16 << 20;
 

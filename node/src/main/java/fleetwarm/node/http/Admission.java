@@ -1,17 +1,13 @@
 package fleetwarm.node.http;
 
 import fleetwarm.protocol.Sealer;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -20,136 +16,152 @@ import org.slf4j.Logger;
  *
  * <p>Clients may stay in all places but a <em>reserve</em>. There they get one answer and are
  * closed, so no number of followers keeps out peers, commands, publishes or starts.
+ *
+ * <p>It also bounds the clients' requests that have no answer yet. One counts until it is answered,
+ * even if its caller has gone, so this bounds every queue that a request may stand in.
  */
-final class Admission extends ChannelInboundHandlerAdapter {
+final class Admission {
   private static final long LOG_INTERVAL_NS = 60_000_000_000L;
-
-  /** Netty accepts so many at a time. The next ones wait until the displaced are closed. */
   private static final int SPARE_PLACES = 16;
 
   /** An eighth of a small limit would hardly be more than the spare places. */
   private static final int LEAST_RESERVE = 3 * SPARE_PLACES;
 
+  /** Followers that have gone are noticed within a second, and take no room from the others. */
+  static final int ABANDONED_POLLS = 4_096;
+
+  private static final int OTHER_REQUESTS = 16_384;
+
   private final int limit;
   private final int reserve;
   private final AtomicInteger open;
   private final Logger log;
-  private final Set<Channel> strangers = new LinkedHashSet<>();
+  private final Semaphore unansweredPolls;
+  private final Semaphore unansweredOthers = new Semaphore(OTHER_REQUESTS);
+  private final Set<Place> strangers = new LinkedHashSet<>();
 
   /** The connections of clients that stay open between requests. */
-  private final Set<Channel> kept = new HashSet<>();
+  private final Set<Place> kept = new HashSet<>();
 
   /** Those in the reserve that have brought a poll, which may fill a third of it. */
-  private final Set<Channel> polling = new HashSet<>();
+  private final Set<Place> polling = new HashSet<>();
 
-  /** The nonce of the frame by which each open connection has shown a key. */
-  private final Map<Channel, ByteBuffer> proofs = new HashMap<>();
+  /** Those that were displaced, and are still open. */
+  private final Set<Place> closing = new HashSet<>();
 
   private final Set<ByteBuffer> usedProofs = new HashSet<>();
-
-  /** Displaced connections that are still open. Only the listener's thread touches it. */
-  private int closing;
-
   private long loggedNs = System.nanoTime() - LOG_INTERVAL_NS;
 
   Admission(int limit, AtomicInteger open, Logger log) {
     this.limit = limit;
     reserve = Math.max(limit / 8, LEAST_RESERVE);
+    unansweredPolls = new Semaphore(limit + ABANDONED_POLLS);
     this.open = open;
     this.log = log;
   }
 
-  /** It stands in the listener's pipeline, so what it reads are connections. */
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object accepted) {
-    Channel socket = (Channel) accepted;
+  /** A place for a new connection, or null if there is none. Only the {@link Door} calls this. */
+  @Nullable Place admit() {
     if (open.get() >= limit - reserve) {
       warn();
     }
-    if (open.get() >= limit - SPARE_PLACES) {
-      closeOldestStranger(context.channel());
+    Place displaced = open.get() >= limit - SPARE_PLACES ? oldestStranger() : null;
+    if (displaced != null) {
+      displaced.hangUp.run();
     }
-    if (open.get() - closing >= limit) {
-      socket.unsafe().closeForcibly(); // It has no event loop yet that could close it.
-      return;
+    return newPlace();
+  }
+
+  /** Whether the next connection must wait until a displaced one is closed. */
+  synchronized boolean isMakingRoom() {
+    return !closing.isEmpty();
+  }
+
+  /** Where a request takes a permit, until it is answered. */
+  Semaphore unanswered(boolean isPoll) {
+    return isPoll ? unansweredPolls : unansweredOthers;
+  }
+
+  private synchronized @Nullable Place oldestStranger() {
+    if (strangers.isEmpty()) {
+      return null;
     }
+    Place oldest = strangers.iterator().next();
+    strangers.remove(oldest);
+    closing.add(oldest);
+    return oldest;
+  }
+
+  private synchronized @Nullable Place newPlace() {
+    if (open.get() - closing.size() >= limit) {
+      return null;
+    }
+    Place place = new Place();
     open.incrementAndGet();
-    synchronized (this) {
-      strangers.add(socket); // Here, since a busy event loop would make it seem young.
-    }
-    context.fireChannelRead(socket);
-  }
-
-  /** Call once the connection is on its event loop. */
-  void register(Channel socket) {
-    var unused =
-        socket
-            .closeFuture()
-            .addListener(
-                closed -> {
-                  forget(socket);
-                  open.decrementAndGet();
-                });
-  }
-
-  /**
-   * Call when the connection has brought a frame under a key. Returns whether that counts: anybody
-   * can record a frame, so each speaks for one connection at a time.
-   */
-  synchronized boolean spare(Channel socket, byte[] frame) {
-    ByteBuffer proof = ByteBuffer.wrap(Sealer.nonce(frame));
-    if (!strangers.contains(socket) || !usedProofs.add(proof)) {
-      return false;
-    }
-    strangers.remove(socket);
-    proofs.put(socket, proof);
-    return true;
-  }
-
-  /** Lets a client's connection stay, unless only the reserve is left. */
-  synchronized boolean tryKeep(Channel socket) {
-    return take(kept, limit - reserve, socket);
-  }
-
-  /** Lets a connection that cannot stay wait for the answer to one poll, if there is room. */
-  synchronized boolean tryPoll(Channel socket) {
-    return take(polling, reserve / 3, socket);
-  }
-
-  /** A socket that is closed has been forgotten already, and would never give its place back. */
-  private static boolean take(Set<Channel> places, int most, Channel socket) {
-    return places.size() < most && socket.isOpen() && places.add(socket);
-  }
-
-  private synchronized void forget(Channel socket) {
-    kept.remove(socket);
-    polling.remove(socket);
-    strangers.remove(socket);
-    usedProofs.remove(proofs.remove(socket));
-  }
-
-  private synchronized void closeOldestStranger(Channel listener) {
-    Iterator<Channel> oldestFirst = strangers.iterator();
-    if (oldestFirst.hasNext()) {
-      Channel oldest = oldestFirst.next();
-      oldestFirst.remove();
-      closing++;
-      listener.config().setAutoRead(false);
-      var unused =
-          oldest
-              .close()
-              .addListener(closed -> listener.eventLoop().execute(() -> acceptAgain(listener)));
-    }
-  }
-
-  private void acceptAgain(Channel listener) {
-    listener.config().setAutoRead(--closing == 0);
+    strangers.add(place);
+    return place;
   }
 
   private void warn() {
     if (System.nanoTime() - loggedNs >= LOG_INTERVAL_NS) {
       loggedNs = System.nanoTime();
       log.warn("near its limit of {} connections, which depends on ulimit -n", limit);
+    }
+  }
+
+  /** What one connection holds. Any thread may call it. */
+  final class Place {
+    /** Has the connection closed. It belongs to the door's thread. */
+    Runnable hangUp = () -> {};
+
+    /** The nonce of the frame by which it has shown a key. */
+    private @Nullable ByteBuffer proof;
+
+    private boolean isLeft;
+
+    /**
+     * Call when the connection has brought a frame under a key. Returns whether that counts:
+     * anybody can record a frame, so each speaks for one connection at a time.
+     */
+    boolean spare(byte[] frame) {
+      ByteBuffer nonce = ByteBuffer.wrap(Sealer.nonce(frame));
+      synchronized (Admission.this) {
+        if (!strangers.contains(this) || !usedProofs.add(nonce)) {
+          return false;
+        }
+        strangers.remove(this);
+        proof = nonce;
+        return true;
+      }
+    }
+
+    /** Lets a client's connection stay, unless only the reserve is left. */
+    boolean tryKeep() {
+      return join(kept, limit - reserve);
+    }
+
+    /** Lets a connection that cannot stay wait for the answer to one poll, if there is room. */
+    boolean tryPoll() {
+      return join(polling, reserve / 3);
+    }
+
+    private boolean join(Set<Place> places, int most) {
+      synchronized (Admission.this) {
+        return places.size() < most && !isLeft && places.add(this);
+      }
+    }
+
+    /** Call once, when the connection is closed. Returns whether it had been displaced. */
+    boolean leave() {
+      synchronized (Admission.this) {
+        isLeft = true;
+        kept.remove(this);
+        polling.remove(this);
+        strangers.remove(this);
+        usedProofs.remove(proof);
+        open.decrementAndGet();
+        return closing.remove(this);
+      }
     }
   }
 }

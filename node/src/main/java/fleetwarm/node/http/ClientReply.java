@@ -18,6 +18,8 @@ final class ClientReply implements Reply {
   private static final Answer TOO_MUCH_TO_SEND =
       new Answer.Refused(Answer.Reason.BUSY, "too many large answers are waiting to be read");
 
+  static final Answer.Refused TOO_MANY_WAITING =
+      new Answer.Refused(Answer.Reason.BUSY, "too many requests are waiting");
   private static final Answer TOO_MANY_FOLLOWERS =
       new Answer.Refused(Answer.Reason.BUSY, "too many instances follow at this node");
 
@@ -45,12 +47,16 @@ final class ClientReply implements Reply {
 
   /** Has the service answer. A full node holds no poll, and refuses those that are too many. */
   void ask(Service service) {
-    if (!(incoming.request() instanceof Request.Follow follow)) {
+    boolean isPoll =
+        incoming.request() instanceof Request.Follow any && any.cursor().position().length > 0;
+    if (!responder.tryWait(isPoll)) {
+      answer(TOO_MANY_WAITING);
+    } else if (!(incoming.request() instanceof Request.Follow follow)) {
       service.handle(incoming.request(), this);
     } else if (isKept) {
       service.handle(
           responder.takesHeartbeats() ? follow : follow.within(Limits.FOLLOW_WAIT_MS), this);
-    } else if (follow.cursor().position().length == 0 || responder.tryPoll()) {
+    } else if (!isPoll || responder.tryPoll()) {
       service.handle(follow.within(0), this);
     } else {
       answer(TOO_MANY_FOLLOWERS);
@@ -104,6 +110,9 @@ final class ClientReply implements Reply {
     // A client hangs up when another node has answered it, and that is no refusal.
     timer.stop(
         answer instanceof Answer.Refused refused && !isAbandoned() ? refused.reason() : null);
+    if (answer instanceof Answer.Refused refused && refused.reason() == Answer.Reason.BUSY) {
+      responder.nameDelay();
+    }
     responder.frames(() -> seal(answer), null);
   }
 

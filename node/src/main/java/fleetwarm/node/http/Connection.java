@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,12 +47,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   /** A refusal or a receipt needs no room, as the limit on connections bounds them all. */
   private static final int TINY_ANSWER_BYTES = 256;
 
+  /** The delay that a refusal for want of room names. */
+  private static final int BUSY_SECONDS = 1;
+
   private static final byte[] NO_ROOM =
       "too many answers are waiting to be read; try again\n".getBytes(UTF_8);
 
   private final SocketChannel socket;
   private final Deadline deadline;
   private final Admission admission;
+  private final Admission.Place place;
   private final BodyBudget.Share room;
   private final Routes routes;
   private final Consumer<Throwable> onBug;
@@ -70,6 +75,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   /** Whether it is in the reserve of the {@link Admission}, and ends with this answer. */
   private boolean isShed;
 
+  /** Where the present request counts as unanswered. */
+  private @Nullable Semaphore permit;
+
+  private volatile boolean namesDelay;
+
+  /** A loop that is behind owes one heartbeat at most. */
+  private volatile boolean owesHeartbeat;
+
   // Guarded by this.
   private @Nullable AtomicInteger countedIn;
   private @Nullable Map<Object, ?> listedIn;
@@ -78,12 +91,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
       SocketChannel socket,
       Deadline deadline,
       Admission admission,
+      Admission.Place place,
       BodyBudget budget,
       Routes routes,
       Consumer<Throwable> onBug) {
     this.socket = socket;
     this.deadline = deadline;
     this.admission = admission;
+    this.place = place;
     room =
         budget
         .new Share(
@@ -157,6 +172,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     if (needed > body.length) {
       int capacity = Math.min(announced, Math.max(needed, 2 * body.length));
       if (!room.tryHold(capacity, announced)) {
+        nameDelay();
         refuse(SERVICE_UNAVAILABLE, "too many requests are arriving; try again");
         return;
       }
@@ -177,7 +193,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void noteKey(byte[] frame) {
-    hasShownKey = hasShownKey || admission.spare(socket, frame);
+    hasShownKey = hasShownKey || place.spare(frame);
   }
 
   @Override
@@ -187,14 +203,33 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public boolean tryKeep() {
-    isKept = isKept || admission.tryKeep(socket);
+    isKept = isKept || place.tryKeep();
     isShed = !isKept;
     return isKept;
   }
 
   @Override
   public boolean tryPoll() {
-    return admission.tryPoll(socket);
+    return place.tryPoll();
+  }
+
+  @Override
+  public boolean tryWait(boolean isPoll) {
+    Semaphore unanswered = admission.unanswered(isPoll);
+    permit = unanswered.tryAcquire() ? unanswered : null;
+    return permit != null;
+  }
+
+  private void endWait() {
+    if (permit != null) {
+      permit.release();
+      permit = null;
+    }
+  }
+
+  @Override
+  public void nameDelay() {
+    namesDelay = true;
   }
 
   @Override
@@ -209,7 +244,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void frames(Supplier<byte[]> first, @Nullable Stretch rest) {
-    later(() -> write(OK, BYTES, first.get(), rest));
+    later(() -> write(OK, BYTES, socket.isOpen() ? first.get() : EMPTY, rest));
   }
 
   @Override
@@ -219,11 +254,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void heartbeat() {
-    later(this::writeHeartbeat);
+    if (!owesHeartbeat) {
+      owesHeartbeat = true;
+      later(this::writeHeartbeat);
+    }
   }
 
   /** Most go past the HTTP encoder, so that an idle follower costs a system call and no more. */
   private void writeHeartbeat() {
+    owesHeartbeat = false;
     if (head == null || !socket.isActive()) {
       return;
     }
@@ -288,12 +327,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   }
 
   private void write(HttpResponseStatus status, String type, byte[] first, @Nullable Stretch rest) {
+    endWait();
     if (first.length <= TINY_ANSWER_BYTES) {
       room.release();
     } else if (!room.tryHold(first.length, first.length)) {
       if (rest != null) {
         rest.release().run();
       }
+      nameDelay();
       write(SERVICE_UNAVAILABLE, TEXT, NO_ROOM, null);
       return;
     }
@@ -308,6 +349,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
     if (isShed) {
       response.headers().setInt(Limits.FULL_HEADER, 1);
+    }
+    if (namesDelay) {
+      namesDelay = false;
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, BUSY_SECONDS);
     }
     HttpUtil.setContentLength(response, first.length + (rest == null ? 0 : rest.length()));
     HttpUtil.setKeepAlive(response, !closing);
@@ -372,10 +417,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
     fail(cause);
   }
 
+  /** After a reset the request is still queued, and holds its room until it is answered. */
   private void fail(Throwable cause) {
-    room.release();
     var unused = socket.close();
     if (!(cause instanceof IOException)) {
+      room.release();
+      endWait();
       onBug.accept(cause);
     }
   }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * more time for headway. It stands before the HTTP decoder, to see the first byte.
  */
 final class Deadline extends ChannelInboundHandlerAdapter {
-  private static final long FIRST_REQUEST_MS = 10_000;
   private static final long IDLE_MS = 120_000;
   private static final long READ_MS = 3_000;
   private static final long BODY_BYTES_PER_MS = 1_024;
@@ -34,12 +33,6 @@ final class Deadline extends ChannelInboundHandlerAdapter {
 
   Deadline(Channel channel) {
     this.channel = channel;
-  }
-
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    allow(FIRST_REQUEST_MS);
-    context.fireChannelActive();
   }
 
   @Override

@@ -21,6 +21,12 @@ interface Responder {
   /** After that has failed: whether there is room for a poll that is answered promptly. */
   boolean tryPoll();
 
+  /** On the event loop: counts the request as unanswered, or returns false if too many are. */
+  boolean tryWait(boolean isPoll);
+
+  /** Before a refusal: has it say how long the caller should leave this node alone. */
+  void nameDelay();
+
   /** Before a large answer: takes memory for it until it is written, or returns false. */
   boolean reserve(int bytes);
 

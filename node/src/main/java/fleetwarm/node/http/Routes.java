@@ -89,6 +89,10 @@ final class Routes {
   }
 
   private void tellMetrics(Responder responder) {
+    if (!responder.tryWait(/* isPoll= */ false)) {
+      tellRefusal(ClientReply.TOO_MANY_WAITING, responder);
+      return;
+    }
     service.scrape(
         status -> metrics.text(status, service.gauges()),
         responder::isAbandoned,
@@ -97,6 +101,7 @@ final class Routes {
   }
 
   private static void tellRefusal(Answer.Refused refusal, Responder responder) {
+    responder.nameDelay();
     responder.text(SERVICE_UNAVAILABLE, refusal.message() + "\n");
   }
 

@@ -3,14 +3,12 @@ package fleetwarm.node.http;
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.ServingContext;
 import fleetwarm.protocol.Sender;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
@@ -18,13 +16,10 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Accepts connections, until its event loops are shut down. */
-public final class Server extends ChannelInitializer<SocketChannel> {
+/** Gives each connection that comes through the {@link Door} its handlers. */
+public final class Server {
   private static final int MAX_REQUEST_LINE_BYTES = 4_096;
   private static final int MAX_HEADER_BYTES = 4_096;
-
-  /** A herd connects at once; the kernel caps this at {@code net.core.somaxconn}. */
-  private static final int BACKLOG = 8_192;
 
   private final Metrics metrics;
   private final BodyBudget budget;
@@ -46,29 +41,13 @@ public final class Server extends ChannelInitializer<SocketChannel> {
     routes = new Routes(service, context, metrics, sender);
   }
 
-  /** Close the result before the loops, or they complain of connections that come meanwhile. */
-  public Channel listen(InetSocketAddress address, EventLoopGroup loops) throws IOException {
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(admission)
-            .childHandler(this)
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      String where = address.getHostString() + ":" + address.getPort();
-      String why = address.isUnresolved() ? "unknown host" : bound.cause().getMessage();
-      throw new IOException("cannot listen on " + where + ": " + why, bound.cause());
-    }
-    return bound.channel();
+  /** Peers are served on {@code peerLoop}, so that no crowd of clients delays them. */
+  public Door listen(InetSocketAddress address, EventLoopGroup clientLoops, EventLoop peerLoop)
+      throws IOException {
+    return new Door(address, admission, clientLoops, peerLoop, this::prepare, onBug);
   }
 
-  @Override
-  protected void initChannel(SocketChannel socket) {
-    admission.register(socket);
+  private void prepare(SocketChannel socket, Admission.Place place, byte[] first) {
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
@@ -78,8 +57,25 @@ public final class Server extends ChannelInitializer<SocketChannel> {
     socket
         .pipeline()
         .addLast(
+            new FirstBytes(first),
             deadline,
             new HttpServerCodec(limits),
-            new Connection(socket, deadline, admission, budget, routes, onBug));
+            new Connection(socket, deadline, admission, place, budget, routes, onBug));
+  }
+
+  /** Puts what the door has read in front of the connection's input. */
+  private static final class FirstBytes extends ChannelInboundHandlerAdapter {
+    private final byte[] bytes;
+
+    FirstBytes(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.pipeline().remove(this);
+      context.fireChannelActive().fireChannelRead(Unpooled.wrappedBuffer(bytes));
+      context.fireChannelReadComplete();
+    }
   }
 }

@@ -2,7 +2,6 @@ package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -15,10 +14,13 @@ final class Boots {
   private final ServingContext context;
   private final FeedLag lag;
   private final BiConsumer<View, List<Poll>> onView;
-  private List<Poll> waiting = new ArrayList<>();
+  private final Lobby lobby;
+  private Lobby.Party waiting;
   private boolean isAsking;
 
-  Boots(ServingContext context, FeedLag lag, BiConsumer<View, List<Poll>> onView) {
+  Boots(ServingContext context, FeedLag lag, Lobby lobby, BiConsumer<View, List<Poll>> onView) {
+    this.lobby = lobby;
+    waiting = lobby.new Party();
     this.context = context;
     this.lag = lag;
     this.onView = onView;
@@ -36,18 +38,18 @@ final class Boots {
     if (!isAsking) {
       return;
     }
-    List<Poll> boots = waiting;
-    waiting = new ArrayList<>();
+    Lobby.Party boots = waiting;
+    waiting = lobby.new Party();
     context
         .replica()
         .promptView(
             view -> {
               ask();
-              serve(view, Laggards.holdBack(boots, view, context, lag, this::serve));
+              serve(view, Laggards.holdBack(boots.leave(), view, context, lag, lobby, this::serve));
             },
             refusal -> {
               ask();
-              boots.forEach(boot -> boot.reply().answer(refusal));
+              boots.refuse(refusal);
             });
   }
 

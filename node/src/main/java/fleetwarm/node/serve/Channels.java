@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Channels {
   static final long BEAT_MS = 100;
 
-  private static final long BEATS_PER_HEARTBEAT = Heartbeat.INTERVAL_MS / BEAT_MS;
-
   /** A node that takes longer to hear from a majority lets its followers look for a better one. */
   private static final long PROMPT_MS = 300;
 
@@ -49,18 +47,20 @@ final class Channels {
   final FeedLag lag;
 
   private final ServingContext context;
+  private final Lobby lobby = new Lobby();
   private final Boots boots;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
   private final History history = new History();
   private volatile @Nullable View latest;
-  private long beats;
+  private long heartbeatDueMs;
 
   Channels(ServingContext context) {
     this.context = context;
     tallies = new TallyCache(context);
     lag = new FeedLag(context::nowMs);
-    boots = new Boots(context, lag, this::boot);
+    boots = new Boots(context, lag, lobby, this::boot);
+    heartbeatDueMs = context.nowMs();
   }
 
   Channel of(Hash fingerprint, String asked) {
@@ -105,13 +105,17 @@ final class Channels {
   /** Call every {@link #BEAT_MS}, from one thread. */
   void beat() {
     trim();
-    List<Poll> polls = new ArrayList<>();
+    Lobby.Party polls = lobby.new Party();
     for (Poll poll = arrivals.poll(); poll != null; poll = arrivals.poll()) {
       polls.add(poll);
     }
-    boolean heartbeat = ++beats % BEATS_PER_HEARTBEAT == 0 && followers() > 0;
+    boolean isHeartbeatDue = takeHeartbeat();
+    if (isHeartbeatDue) {
+      lobby.dropAbandoned();
+    }
+    boolean heartbeat = isHeartbeatDue && followers() > 0;
     if (polls.isEmpty() && !heartbeat) {
-      context.replica().view(view -> deliver(view, polls, false));
+      context.replica().view(view -> deliver(view, List.of(), false));
       return;
     }
     long askedAtMs = context.nowMs();
@@ -124,7 +128,8 @@ final class Channels {
               if (view.isComplete()) {
                 lag.noteWait(askedAtMs);
                 boolean isPrompt = context.nowMs() - askedAtMs <= PROMPT_MS;
-                List<Poll> served = Laggards.holdBack(polls, view, context, lag, this::deliverLate);
+                List<Poll> served =
+                    Laggards.holdBack(polls.leave(), view, context, lag, lobby, this::deliverLate);
                 deliver(view, served, heartbeat && isPrompt);
               } else {
                 // Any answer to a poll passes for complete.
@@ -134,8 +139,17 @@ final class Channels {
             refusal -> refuse(polls, refusal));
   }
 
-  private void refuse(List<Poll> polls, Refused refusal) {
-    polls.forEach(poll -> poll.reply().answer(refusal));
+  /** It goes by the clock, as the beats of a busy node drift, and followers count heartbeats. */
+  private boolean takeHeartbeat() {
+    long lateMs = context.nowMs() - heartbeatDueMs + BEAT_MS / 2;
+    if (lateMs >= 0) {
+      heartbeatDueMs += (1 + lateMs / Heartbeat.INTERVAL_MS) * Heartbeat.INTERVAL_MS;
+    }
+    return lateMs >= 0;
+  }
+
+  private void refuse(Lobby.Party polls, Refused refusal) {
+    polls.refuse(refusal);
     context.replica().view(view -> deliver(view, List.of(), false));
   }
 

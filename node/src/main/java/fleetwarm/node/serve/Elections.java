@@ -80,7 +80,8 @@ final class Elections {
     }
     context
         .replica()
-        .withReplica(
+        .ask(
+            reply,
             replica -> {
               // On the small side of a partition, a seeder could save nothing.
               if (replica.standing().isReady()) {
@@ -166,7 +167,7 @@ final class Elections {
     Contest contest = new Contest(build.id(), cohort);
     Election election = knownElection(contest);
     if (election != null && build.entries() > 0) {
-      context.replica().withReplica(replica -> store(contest, election, scope, replica));
+      context.replica().forClient(replica -> store(contest, election, scope, replica));
     }
   }
 

@@ -22,13 +22,17 @@ final class Laggards {
       View view,
       ServingContext context,
       FeedLag lag,
+      Lobby lobby,
       BiConsumer<View, List<Poll>> later) {
     List<Poll> prompt = new ArrayList<>();
-    Map<Hash, List<Poll>> lagging = new LinkedHashMap<>();
+    Map<Hash, Lobby.Party> lagging = new LinkedHashMap<>();
     for (Poll poll : polls) {
       Hash build = poll.follow().fingerprint();
-      (view.lags(build) ? lagging.computeIfAbsent(build, first -> new ArrayList<>()) : prompt)
-          .add(poll);
+      if (view.lags(build)) {
+        lagging.computeIfAbsent(build, first -> lobby.new Party()).add(poll);
+      } else {
+        prompt.add(poll);
+      }
     }
     lagging.forEach(
         (build, its) -> {
@@ -41,9 +45,9 @@ final class Laggards {
                   next -> {
                     pull.run();
                     lag.noteWait(sinceMs);
-                    later.accept(next, its);
+                    later.accept(next, its.leave());
                   },
-                  refusal -> its.forEach(poll -> poll.reply().answer(refusal)));
+                  its::refuse);
         });
     return prompt;
   }

@@ -26,8 +26,9 @@ final class Readings {
   private final Logger log;
   private final AtomicInteger waiting = new AtomicInteger();
 
-  Readings(Executor pool, int most, Logger log) {
-    this.pool = pool;
+  /** The pool's other work waits for {@code width} of these at most. */
+  Readings(Executor pool, int width, int most, Logger log) {
+    this.pool = new Lane(pool, width);
     this.most = most;
     this.log = log;
   }

@@ -49,6 +49,9 @@ public final class Service {
   private static final int FEW_ENTRIES = 8;
   private static final int MAX_READINGS = 16_384;
 
+  /** So many short reads may stand before a feed or a heartbeat. */
+  private static final int READS_AHEAD = 32;
+
   /** In all waiting publishes. Each takes 100 bytes of heap and more, however small it was sent. */
   private static final int MAX_CHUNKS = 4 * Limits.MESSAGE_CHUNKS;
 
@@ -98,10 +101,10 @@ public final class Service {
         new Revocations(
             context.shelf(),
             build -> context.replica().withStore(store -> LastingRevocations.put(build, store)));
-    readings = new Readings(context.workers(), MAX_READINGS, context.log());
-    hints = new Readings(context.bulk(), MAX_FETCHES, context.log());
-    scrapes = new Readings(context.workers(), MAX_SCRAPES, context.log());
-    relayed = new Readings(context.workers(), MAX_FETCHES, context.log());
+    readings = new Readings(context.workers(), READS_AHEAD, MAX_READINGS, context.log());
+    hints = new Readings(context.bulk(), 1, MAX_FETCHES, context.log());
+    scrapes = new Readings(context.workers(), 1, MAX_SCRAPES, context.log());
+    relayed = new Readings(context.workers(), READS_AHEAD, MAX_FETCHES, context.log());
     pins = new Pins(context, records, readings);
     repairs = new Repairs(context, measurements, wallClock);
     elections = new Elections(context, revocations, readings, records, repairs);
@@ -174,9 +177,7 @@ public final class Service {
             status -> readings.answer(reply, status));
       } else if (request instanceof Request.TakeCensus) {
         List<Census.Group> groups = Followers.groups(followersFor(reply));
-        context
-            .replica()
-            .withReplica(replica -> reply.answer(new Census(replica.member(), groups)));
+        context.replica().ask(reply, replica -> reply.answer(new Census(replica.member(), groups)));
       } else if (request instanceof Request.ListFollowers) {
         List<Followers.Follower> all = followersFor(reply);
         context
@@ -209,7 +210,8 @@ public final class Service {
   private void listConfirmations(Hash build, Reply reply) {
     context
         .replica()
-        .withReplica(
+        .ask(
+            reply,
             replica -> {
               Member member = replica.member();
               readings.answer(
@@ -449,7 +451,22 @@ public final class Service {
             finish::accept);
   }
 
+  /** Its tallies may have to be read. It counts even if its instance has ended meanwhile. */
   private void report(Request.Report report, Reply reply) {
+    readings.run(
+        () -> false,
+        () -> tally(report),
+        epoch ->
+            context
+                .replica()
+                .ask(
+                    reply,
+                    replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch))),
+        reply::answer);
+  }
+
+  /** Returns the build's epoch. */
+  private long tally(Request.Report report) {
     Holding build = context.shelf().build(report.fingerprint());
     if (build.entries() > 0 && !report.outcomes().isEmpty()) {
       Channel channel = channels.of(report.fingerprint(), report.cohort());
@@ -461,10 +478,7 @@ public final class Service {
           .of(channel.build, channel.cohort)
           .forEach(pack -> pack.hasNewReports = true);
     }
-    long epoch = build.id().epoch();
-    context
-        .replica()
-        .withReplica(replica -> reply.answer(new Answer.Acknowledged(replica.member(), epoch)));
+    return build.id().epoch();
   }
 
   /** Gives nothing if no pack or feed has a segment under that nonce. */
@@ -515,7 +529,7 @@ public final class Service {
       Consumer<Supplier<NodeStatus>> then) {
     context
         .replica()
-        .withReplica(
+        .forClient(
             replica -> {
               Member member = replica.member();
               Standing now = replica.standing();

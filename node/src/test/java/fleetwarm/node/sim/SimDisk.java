@@ -11,6 +11,7 @@ import java.util.TreeMap;
 final class SimDisk implements Disk {
   boolean slow;
   boolean full;
+  long hangsUntilMs;
 
   private final World world;
   private final SimNode node;
@@ -67,7 +68,7 @@ final class SimDisk implements Disk {
   /** A crash may come before the write, or between the write and the word that it is done. */
   @Override
   public void commit(Batch batch, Runnable whenDurable) {
-    long syncMs = world.skewed(slow ? 1_500 : 20);
+    long syncMs = Math.max(world.skewed(slow ? 1_500 : 20), hangsUntilMs - world.nowMs());
     if (world.bug == Bug.ACKNOWLEDGE_BEFORE_FSYNC) {
       apply(batch, pairs);
       node.after(0, whenDurable);
