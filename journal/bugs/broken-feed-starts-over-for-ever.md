@@ -1,13 +1,15 @@
-# On links that break after 1.5 MB, a running instance never gets through a larger burst of entries, nor any that are saved later (open)
+# A feed whose connections kept breaking started over for ever
 
 **Found by** a model tester, at 160ad050.
 
-C7, B7, J15. Cold for good: a running instance never gets saved entries. This is worse than the known `broken-download-starts-over`, which only costs time.
+**Showed as.** Each connection broke after 1.5 MB, and an instance had 6 MB from several seeders to catch up on. It read over 60 MB in 60 s and never got to the end, in 3 of 3 runs.
 
-Trigger: each connection breaks after 1.5 MB, and the instance has 6 MB from several seeders to catch up on. It read over 60 MB in 60 s, and got nothing that was saved later. A new instance on the same links got all in 2 s, since packs go on at another node.
+**Cause.** A follower's position moves only at an answer's end. After a break it went to the next node, which had the entries in another order, did not know its chain, and started over.
 
-Cause: a position moves only at an answer's end (`Following.finish`), and `Turn.feed` sends the whole backlog as one answer. After each break `Following.failOver` goes to the next node. That stored the entries in another order, does not know the chain, and starts over. The follower keeps only its last chain.
+**Fix.** If a connection ends after its answer has brought a segment, the follower asks the same node again, which goes on from that segment. It leaves as before if that node stalls, fails, or has started over twice in a row.
 
-3 of 3 with three seeders, control 0 of 3.
+Positions in the middle of an answer would also work across nodes. A position speaks of every member's log, and a node knows its peers' positions only for whole views, so that needs a new index. It was not built, and `client/broken-download-starts-over` stays open.
 
-**Test.** `faults/client/broken-feed-starts-over-for-ever`, an expected failure.
+**Cost.** A node that dies in the middle of an answer is called once more.
+
+**Test.** `faults/client/broken-feed-starts-over-for-ever`, and `FollowingTest.feed_connectionsBreak...`.

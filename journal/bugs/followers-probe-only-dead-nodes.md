@@ -1,13 +1,13 @@
-# With two of five nodes dead, followers whose link has come back ask only the dead ones and pause again, so a new entry takes 3 s (open)
+# After an outage, followers asked only the two dead nodes and paused again
 
 **Found by** a model tester, at 160ad050.
 
-B7 and C5 (and so O25, which rides on the same polls). Late: 2.5 to 3.1 s, on cores that are 16 to 48% busy.
+**Showed as.** Two of five nodes were dead, and the followers' host had no route for 8 s. One to five in a hundred followers got the next entry after 2.5 to 3.1 s, in 8 of 9 rounds.
 
-**Trigger.** Two of five nodes are dead. The followers' host has no route for 8 s. An entry is saved just after the route is back, while the majority is ready and within reach. One to five in a hundred followers get it late. With all nodes up, the last has it after 1.6 s.
+**Cause.** After three failures a round asked two nodes, whatever the size of the cluster. That limit also held only for nodes that failed, and not for silent ones.
 
-**Cause.** After three failures, `Following.widthAfter` limits a round to two nodes. If those are the dead ones, `Race.step` loses the round at once, and `Following.giveUp` pauses for up to 1.6 s again, with three nodes unasked.
+**Fix.** A round may always ask one node more than a minority. Any further one takes a token of the `Budget`, whether the others have failed or are silent.
 
-**Seen** in 8 of 9 rounds (3 of 3 runs), control 0 of 9.
+**Cost.** While all of five nodes are dead or refuse, a follower makes about 2.7 requests a second in place of 1.7. While all are silent it makes fewer than before.
 
-**Test.** `faults/deadlines/followers-probe-only-dead-nodes`, an expected failure.
+**Test.** `faults/deadlines/followers-probe-only-dead-nodes`, and `FollowingTest.outage_endsWhileAMinorityStaysAway...`.

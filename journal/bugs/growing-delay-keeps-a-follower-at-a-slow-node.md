@@ -1,13 +1,13 @@
-# An idle follower stays at a node whose link grows slower bit by bit, so saved entries and a revocation reach it seconds late (open)
+# A growing delay kept a follower at a slow node
 
 **Found by** a model tester, at 160ad050.
 
-O25, C14, and by the same path B7 and C5. Late: a revocation takes 5 s, while two of three links are sound.
+**Showed as.** The delay on the link to a follower's node grew by 0.4 s a second. A revocation took 5 s although two other links were sound, in 3 of 3 runs.
 
-Trigger: the delay on the link to an idle follower's node grows by 0.4 s a second, as when a queue fills. The same delay at once does no harm.
+**Cause.** The follower timed only the gap between two heartbeats, and allowed 800 ms for their 500. So each could add 300 ms of lag unseen.
 
-Cause: `Call.send` times only the gap between two heartbeats, and allows 800 ms for their 500. It then counts the whole gap as held (`heldNs`, `excuseSince`). So each heartbeat may add 300 ms of lag unseen, and a poll of 20 s can fall over 7 s behind. Nothing compares the heartbeats' count with the time since the request.
+**Fix.** `HeartbeatLag` adds up what the gaps exceed 500 ms by. Past 300 ms, that sum comes off the time that the next heartbeat has. Nodes now send heartbeats by the clock. They used to count five beats, each of which a busy node stretches.
 
-3 of 3, control 0 of 3.
+**Cost.** A node of an earlier release whose beats take over 105 ms loses its followers to others now and then.
 
-**Test.** `faults/client/growing-delay-keeps-a-follower-at-a-slow-node`, an expected failure.
+**Test.** `faults/client/growing-delay-keeps-a-follower-at-a-slow-node` and `HeartbeatLagTest`.

@@ -53,6 +53,7 @@ public final class Call implements Runnable {
   private boolean aborted;
   private int heartbeatsLeft;
   private volatile long heldNs;
+  private volatile int delayMs;
   private long sentNs;
   private @Nullable String target;
   private @Nullable Connection connection;
@@ -98,6 +99,11 @@ public final class Call implements Runnable {
   /** How long heartbeats kept {@link #startOnKeptConnection} waiting, which is no delay. */
   long heldNs() {
     return heldNs;
+  }
+
+  /** How long the node has asked to be left alone. */
+  int delayMs() {
+    return delayMs;
   }
 
   /** Notes that the call has to wait for an earlier one on its link. */
@@ -332,6 +338,7 @@ public final class Call implements Runnable {
       }
       long status = current.readHead(deadlineNs);
       if (status == Connection.HTTP_OK) {
+        delayMs = current.delayMs();
         link.answered(link.network.meters.nowNs() - sentNs);
         frames = new Frames(current);
         readAnswerUnlessLarge();
@@ -433,18 +440,34 @@ public final class Call implements Runnable {
     }
     link.network.markAsked();
     sentNs = link.network.meters.nowNs();
-    chosen.post(link.address, link.query, outgoing.body());
+    chosen.post(link.address, link.query, isUrgent(), outgoing.body());
+    HeartbeatLag lag = new HeartbeatLag();
     for (long sinceNs = System.nanoTime();
-        chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs), deadlineNs));
+        chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs - lag.excessMs()), deadlineNs));
         sinceNs = System.nanoTime()) {
       if (!takeHeartbeat(chosen)) {
         return true;
       }
       link.network.markAnswered();
-      heldNs += System.nanoTime() - sinceNs;
+      long gapNs = System.nanoTime() - sinceNs;
+      heldNs += gapNs;
+      lag.noteGap(gapNs / 1_000_000);
       excuseSince(sinceNs);
     }
     return false;
+  }
+
+  /** All but what a whole fleet sends at once after a fault, or can do without. */
+  private boolean isUrgent() {
+    if (request instanceof Request.Follow follow) {
+      return follow.cursor().position().length == 0;
+    } else if (request instanceof Request.Bid bid) {
+      return bid.stance().isOfASeeder();
+    }
+    return !(link.isOfAnInquiry
+        || request instanceof Request.Report
+        || request instanceof Request.Measure
+        || request instanceof Request.Nearest);
   }
 
   private boolean takeHeartbeat(Connection from) throws IOException {

@@ -32,6 +32,7 @@ final class Connection {
 
   private static final String STATUS_LINE = "HTTP/1.1 ";
   private static final String CONTENT_LENGTH = "content-length:";
+  private static final String RETRY_AFTER = "retry-after:";
   private static final String ENVELOPE = "content-type: " + Heartbeat.ENVELOPE_TYPE;
   private static final String CHUNKED = "transfer-encoding: chunked";
 
@@ -46,6 +47,7 @@ final class Connection {
   private int headLeft;
   private long bodyLeft;
   private boolean isNodeFull;
+  private int delayMs;
 
   Connection(Socket socket) {
     this.socket = socket;
@@ -55,10 +57,11 @@ final class Connection {
   }
 
   /** Blocks only if the body outgrows the socket's buffer; closing the socket ends that. */
-  void post(Address address, String query, byte[] body) throws IOException {
+  void post(Address address, String query, boolean isUrgent, byte[] body) throws IOException {
     leaveEnvelope();
     String head =
         ("POST " + Request.PATH + query + " HTTP/1.1\r\nHost: " + address)
+            + (isUrgent ? "\r\n" + Limits.URGENT : "")
             + ("\r\nAccept: */*, " + Heartbeat.ENVELOPE_TYPE)
             + ("\r\nContent-Length: " + body.length + "\r\n\r\n");
     byte[] message = new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
@@ -120,6 +123,7 @@ final class Connection {
     bodyLeft = 0;
     isNodeFull = false;
     isChunked = false;
+    delayMs = 0;
     boolean isEnvelope = false;
     String first = readLine();
     if (!first.startsWith(STATUS_LINE) || first.length() < STATUS_LINE.length() + 3) {
@@ -132,11 +136,18 @@ final class Connection {
         bodyLeft = number(line.substring(CONTENT_LENGTH.length()));
       } else if (startsWith(line, Limits.FULL_HEADER)) {
         isNodeFull = true;
+      } else if (startsWith(line, RETRY_AFTER)) {
+        delayMs = delayMsIn(line.substring(RETRY_AFTER.length()).strip());
       }
     }
     return isEnvelope
         ? Heartbeat.HTTP_STATUS
         : number(first.substring(STATUS_LINE.length(), STATUS_LINE.length() + 3));
+  }
+
+  /** The header is not sealed, and may be a proxy's, so only one digit of seconds counts. */
+  private static int delayMsIn(String value) {
+    return value.length() == 1 ? 1_000 * Math.max(0, Character.digit(value.charAt(0), 10)) : 0;
   }
 
   private static boolean startsWith(String line, String start) {
@@ -165,6 +176,11 @@ final class Connection {
   /** Whether the last head said that the node has no room to keep this connection. */
   boolean isNodeFull() {
     return isNodeFull;
+  }
+
+  /** For how long the last head asked to be left alone. */
+  int delayMs() {
+    return delayMs;
   }
 
   long bodyLeft() {

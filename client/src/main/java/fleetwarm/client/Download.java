@@ -49,10 +49,14 @@ final class Download {
    */
   long answerNs;
 
+  /** Whether it has broken by silence, and not by the end of its connection. */
+  boolean hasStalled;
+
   private final Pace pace;
   private @Nullable Exchange exchange;
   private @Nullable Segment segment;
   private int segmentsLeft = -1;
+  private int segments;
   private long tickNs;
   private double rate = UNKNOWN;
 
@@ -98,6 +102,7 @@ final class Download {
     if (segment != null) {
       from.segment = null;
       segmentsLeft--;
+      segments++;
       frameNs = waitedNs;
       return Event.SEGMENT;
     }
@@ -132,6 +137,11 @@ final class Download {
   /** After {@link Event#SEGMENT}. */
   Segment segment() {
     return Objects.requireNonNull(segment);
+  }
+
+  /** How many segments have come. */
+  int segments() {
+    return segments;
   }
 
   /** Makes trials longer, as all nodes' links may be full. */
@@ -183,6 +193,7 @@ final class Download {
     if (waitedNs - heardNs >= Math.max(STALL_NS, 2 * answerNs)
         || waitedNs - headwayNs >= HEADWAY_NS) {
       from.fail(Frames.timeout());
+      hasStalled = true;
       return Event.BROKEN;
     } else if (rate == UNKNOWN || comesWithin(bodyLeft, Math.max(tickNs, 2 * answerNs))) {
       return Event.NOTHING;

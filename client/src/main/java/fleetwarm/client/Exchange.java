@@ -39,6 +39,9 @@ public class Exchange {
   /** Whether the node has no room to keep this client's connection. */
   public boolean isNodeFull;
 
+  /** How long the node has asked to be left alone, in a refusal. */
+  public int delayMs;
+
   /** The next segment, until the machine has taken it. Only then does the driver read on. */
   public @Nullable Segment segment;
 

@@ -57,7 +57,8 @@ public final class Fetcher {
     for (List<Integer> broken = new ArrayList<>(); ; ) {
       List<Integer> order = Race.inTurn(node, nodes.size());
       order.removeAll(broken);
-      Race race = new Race(nodes, order, order.size(), request, wanted, deadlineNs, Chance.RANDOM);
+      Budget forAll = new Budget(order.size(), System.nanoTime());
+      Race race = new Race(nodes, order, forAll, request, wanted, deadlineNs, Chance.RANDOM);
       Download download = new Download(race, pace);
       Event end = drive(download, deadlineNs);
       node = download.hasBegun() ? download.node : order.get(0);

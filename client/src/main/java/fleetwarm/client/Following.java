@@ -34,18 +34,16 @@ public final class Following {
   /** How late a long poll may be before another node is asked too. */
   private static final int POLL_SLACK_MS = 300;
 
+  /** In debt it also sits out one lost heartbeat, which the promised 2 s have room for. */
+  private static final int POLL_SLACK_IN_DEBT_MS = 700;
+
   /** The shortest time between polls that bring nothing. */
   private static final int EMPTY_POLL_MS = 50;
-
-  /** During an outage a round asks so few nodes, or the fleet would swamp them as they start. */
-  private static final int PROBE_WIDTH = 2;
-
-  private static final int FAILURES_UNTIL_PROBING = 3;
 
   /** With as much again at random, the pause between polls while no node has room to hold one. */
   private static final int FULL_NODE_MS = 500;
 
-  /** Nodes may answer at once about a revoked build. */
+  /** Nodes answer at once about a revoked build. A fifth at random spreads its instances. */
   private static final int REVOKED_POLL_MS = 1_000;
 
   /** When it asks its first node again. A node that is back so gets its share gradually. */
@@ -60,6 +58,7 @@ public final class Following {
   private final Random random;
   private final SegmentReader reader;
   private final Backoff backoff;
+  private final Budget budget;
   private final Patience patience = new Patience(ANSWER_MS);
   private final SidePolls side;
 
@@ -85,6 +84,12 @@ public final class Following {
   private boolean hasCaughtUp;
   private boolean movedForSpeed;
 
+  /** Whether this request goes on at the node whose last answer broke. */
+  private boolean resumes;
+
+  /** Whether the present answer has brought a segment, and not by starting over again. */
+  private boolean hasMadeHeadway;
+
   /** One that only receives, for a driver of the caller's own. */
   public Following(
       CacheClient.Config config, Receiver receiver, Nodes nodes, Random random, long nowNs) {
@@ -100,14 +105,10 @@ public final class Following {
     meters = shared.meters;
     reader = new SegmentReader(config.fingerprint(), shared.catalog, shared.feedBudgetBytes());
     backoff = new Backoff(random);
-    side = new SidePolls(config, shared, random, nowNs);
+    budget = new Budget(nowNs);
+    side = new SidePolls(config, shared, budget, random, nowNs);
     pace = new Pace(nodes.size(), nowNs);
     resumeNs = nowNs;
-  }
-
-  /** How many nodes a round asks. */
-  static int widthAfter(int failures) {
-    return failures < FAILURES_UNTIL_PROBING ? Integer.MAX_VALUE : PROBE_WIDTH;
   }
 
   /** Whether its pause is over. It tells at once that revoked code has been dropped. */
@@ -127,16 +128,18 @@ public final class Following {
     toldState = shared.warmth.state();
     askedNs = nowNs;
     long deadlineNs = nowNs + patience.ms() * MS;
-    int width = widthAfter(failures);
+    order = budget.withoutResting(order, nowNs);
     Race race =
-        new Race(nodes, order, width, request(0), Answer.Segments.class, deadlineNs, random);
+        new Race(nodes, order, budget, request(0), Answer.Segments.class, deadlineNs, random);
     download = new Download(race, pace);
-    if (goesBack || advice != null) {
+    hasMadeHeadway = false;
+    if (goesBack || resumes || advice != null) {
       race.favourTheFirst();
     } else if (isConnected) {
       // A pack may be partial, or have taken long, so the poll after one is not a long poll.
       int waitMs = justBooted ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
-      int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + POLL_SLACK_MS;
+      int slackMs = budget.isInDebt(nowNs) ? POLL_SLACK_IN_DEBT_MS : POLL_SLACK_MS;
+      int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + slackMs;
       race.beginWithPoll(request(waitMs), silenceMs, nowNs);
     }
   }
@@ -161,6 +164,7 @@ public final class Following {
     side.close();
     pace = new Pace(others.size(), nowNs);
     nodes = others;
+    budget.endRests();
     node = 0;
     failures = 0;
     isConnected = staysConnected;
@@ -211,6 +215,7 @@ public final class Following {
       patience.took((nowNs - askedNs - present.race.heldNs()) / MS);
       meters.requests.addAndGet(present.race.asked);
       isUnanswered = !present.hasBegun();
+      budget.spend(isUnanswered ? 0 : present.race.hedgesOfAPoll(), nowNs);
       // A long poll's wait says nothing of the nodes' load.
       present.answerNs = isConnected ? 0 : present.answerNs;
     }
@@ -229,6 +234,10 @@ public final class Following {
       hear(from, from.head(Answer.Segments.class));
     } else if (event == Event.UNANSWERED) {
       giveUp(from.race, nowNs);
+    } else if (event == Event.BROKEN && hasMadeHeadway && !from.hasStalled) {
+      // Only this node is sure to know the chain. If it has died, the next is asked at once.
+      disconnect(0, 0, nowNs);
+      resumes = true;
     } else if (event == Event.BROKEN) {
       failOver(nowNs);
     } else if (inbox.isRevoked() && from.hasBegun()) {
@@ -254,6 +263,9 @@ public final class Following {
   private void deliver(Download from, Segment segment) {
     if (movedForSpeed && segment.previous() == 0 && reader.chain() != 0) {
       from.startedOver();
+    }
+    if (from.segments() == 1) {
+      hasMadeHeadway = !resumes || segment.previous() != 0;
     }
     List<Received> entries = reader.read(segment, shared.lends);
     inbox.leave(reader.takeLeft());
@@ -292,7 +304,7 @@ public final class Following {
       nodes.keepOnly(null);
     }
     emptyAnswers = 0; // No long poll, as a confirmation must be repeated.
-    stay(nowNs + REVOKED_POLL_MS * MS);
+    stay(nowNs + (REVOKED_POLL_MS - random.nextInt(REVOKED_POLL_MS / 5)) * MS);
     inbox.crowd(1);
   }
 
@@ -305,7 +317,9 @@ public final class Following {
     }
     meters.problem = lost.problems();
     failures++;
-    disconnect(PROBE_WIDTH, backoff.nextMs(), nowNs);
+    int restMs = (int) ((budget.leastRestNs(nodes.size(), nowNs) + MS - 1) / MS);
+    disconnect(
+        lost.width() < nodes.size() ? lost.width() : 1, Math.max(backoff.nextMs(), restMs), nowNs);
     inbox.reachable(false);
   }
 
@@ -332,6 +346,7 @@ public final class Following {
   }
 
   private void pauseUntil(long untilNs) {
+    resumes = false;
     download = null;
     resumeNs = untilNs;
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Gets the answer to one request begun by any node. It asks one at a time, and adds the next when
  * that one fails, refuses or stays silent. A silent node stays in the race, so when all nodes are
  * merely slow no work is thrown away. While it waits for one, it asks the others again now and
- * then. It is handed the time, and does no I/O.
+ * then. Its {@link Budget} says how many it may ask. It is handed the time, and does no I/O.
  */
 final class Race {
   /** A node, and the latest request to it. */
@@ -43,7 +43,7 @@ final class Race {
   int asked;
 
   private final List<Integer> order;
-  private final int width;
+  private final Budget budget;
   private final Request request;
   private final Class<? extends Answer> wanted;
   private final long deadlineNs;
@@ -62,18 +62,18 @@ final class Race {
 
   private boolean isLost;
 
-  /** It is lost once {@code width} nodes have failed and none is silent. */
+  /** It is lost once all that it may ask have failed. */
   Race(
       Nodes nodes,
       List<Integer> order,
-      int width,
+      Budget budget,
       Request request,
       Class<? extends Answer> wanted,
       long deadlineNs,
       Random random) {
     this.nodes = nodes;
     this.order = order;
-    this.width = Math.min(width, order.size());
+    this.budget = budget;
     this.request = request;
     this.wanted = wanted;
     this.deadlineNs = deadlineNs;
@@ -112,9 +112,10 @@ final class Race {
       return waits && nowNs - dueNs < 0 ? null : leader;
     }
     boolean isOverdue = !runners.isEmpty() && nowNs - deadlineNs - heldNs() >= 0;
-    isLost = failed.size() >= Math.max(width, runners.size()) || (isOverdue && isNoneAtWork());
-    if (!isLost && !isOverdue) {
-      askAnother(nowNs);
+    boolean hasAskedMore = !isOverdue && askNext(nowNs);
+    isLost = failed.size() == runners.size() || (isOverdue && isNoneAtWork());
+    if (!isLost && !isOverdue && !hasAskedMore) {
+      retry(nowNs);
     }
     return null;
   }
@@ -126,6 +127,16 @@ final class Race {
 
   boolean isLost() {
     return isLost;
+  }
+
+  /** How many nodes it has asked. */
+  int width() {
+    return runners.size();
+  }
+
+  /** How many requests it has made beside a poll that fell silent. */
+  int hedgesOfAPoll() {
+    return poll != null && !failed.contains(runners.get(0)) ? asked - 1 : 0;
   }
 
   /** How long heartbeats have held its poll, by which the deadline has moved. */
@@ -154,6 +165,10 @@ final class Race {
       failed.add(runner);
       runner.problem = runner.problem != null ? runner.problem : runner.exchange.problem;
       dueNs = leader != null ? dueNs : afterAPause(nowNs);
+      int delayMs = runner.exchange.delayMs;
+      if (delayMs > 0) {
+        budget.rest(runner.node, nowNs + (delayMs + random.nextInt(1 + delayMs / 2)) * MS);
+      }
     }
   }
 
@@ -166,18 +181,32 @@ final class Race {
             && wanted == Answer.Found.class);
   }
 
-  private void askAnother(long nowNs) {
-    boolean isNextDue = runners.isEmpty() || hasHadItsChance(runners.size() - 1, nowNs);
-    if (runners.size() < order.size()) {
-      if (isNextDue) {
-        int node = order.get(runners.size());
-        runners.add(new Runner(node, ask(node), nowNs));
-      }
-    } else if (isNextDue && runners.get(0).exchange.isHeld && !failed.contains(runners.get(0))) {
+  /** Returns whether it has added a node. One more than a minority includes a sound one. */
+  private boolean askNext(long nowNs) {
+    int count = runners.size();
+    if (count == order.size()
+        || (count > 0 && !hasHadItsChance(count - 1, nowNs))
+        || (count > nodes.size() / 2 && !budget.trySpend(nowNs))) {
+      return false;
+    }
+    runners.add(new Runner(order.get(count), ask(order.get(count)), nowNs));
+    return true;
+  }
+
+  private void retry(long nowNs) {
+    boolean isNextDue = hasHadItsChance(runners.size() - 1, nowNs);
+    if (!isNextDue && runners.size() < order.size()) {
+      return;
+    }
+    if (isNextDue && runners.get(0).exchange.isHeld && !failed.contains(runners.get(0))) {
       askAgain(runners.get(0), nowNs); // A proxy may be dropping its heartbeats.
-    } else if (!failed.isEmpty() && nowNs - dueNs >= 0) {
-      askAgain(failed.remove(0), nowNs);
-      dueNs = afterAPause(nowNs);
+      return;
+    }
+    for (int i = 0; i < failed.size() && nowNs - dueNs >= 0; i++) {
+      if (budget.restNs(failed.get(i).node, nowNs) == 0) {
+        askAgain(failed.remove(i), nowNs);
+        dueNs = afterAPause(nowNs);
+      }
     }
   }
 

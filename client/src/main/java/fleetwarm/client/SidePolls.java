@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The polls of a {@link Following} beside a long download, whose head can no longer tell any news.
  * Each tells whether the build has been revoked, and how soon another node answers. Beside a large
  * pack they also bring what is saved meanwhile. That only makes entries come sooner: the feed goes
- * on from the pack, and leaves out none.
+ * on from the pack, and leaves out none. Such a poll can be a long download itself, and then has
+ * side polls of its own.
  */
 final class SidePolls {
   private static final long MS = 1_000_000;
@@ -42,6 +43,7 @@ final class SidePolls {
   private final Random random;
   private final long startNs;
   private final Backoff backoff;
+  private final Budget budget;
 
   /** They ask for what the nodes have got since then. */
   private long sinceNs;
@@ -57,6 +59,7 @@ final class SidePolls {
   private @Nullable Nodes nodes;
   private @Nullable Pace pace;
   private @Nullable Download poll;
+  private @Nullable SidePolls inner;
 
   /** Null unless the polls bring entries. */
   private @Nullable SegmentReader reader;
@@ -65,9 +68,10 @@ final class SidePolls {
   private long answerNs;
   private long dueNs;
   private int node;
-  private int failures;
 
-  SidePolls(CacheClient.Config config, SharedState shared, Random random, long nowNs) {
+  SidePolls(
+      CacheClient.Config config, SharedState shared, Budget budget, Random random, long nowNs) {
+    this.budget = budget;
     this.config = config;
     this.shared = shared;
     this.random = random;
@@ -79,6 +83,16 @@ final class SidePolls {
 
   /** Returns when it needs its next step, and at the latest {@code wakeNs}. */
   long step(Nodes all, @Nullable Download main, boolean hasCaughtUp, long wakeNs, long nowNs) {
+    long ownNs = stepOwn(all, main, hasCaughtUp, wakeNs, nowNs);
+    if (reader == null || nodes == null) {
+      return ownNs;
+    }
+    inner = inner != null ? inner : new SidePolls(config, shared, budget, random, nowNs);
+    return inner.stepOwn(nodes, poll, /* hasCaughtUp= */ true, ownNs, nowNs);
+  }
+
+  private long stepOwn(
+      Nodes all, @Nullable Download main, boolean hasCaughtUp, long wakeNs, long nowNs) {
     Download reading = main != null && main.hasBegun() ? main : null;
     boolean feeds =
         !hasCaughtUp
@@ -113,6 +127,9 @@ final class SidePolls {
   }
 
   void close() {
+    if (inner != null) {
+      inner.close();
+    }
     if (nodes != null) {
       nodes.close();
     }
@@ -135,8 +152,8 @@ final class SidePolls {
     Race race =
         new Race(
             nodes,
-            Race.inTurn(node, nodes.size()),
-            Following.widthAfter(failures),
+            budget.withoutResting(Race.inTurn(node, nodes.size()), nowNs),
+            budget,
             request,
             Answer.Segments.class,
             nowNs + Following.ANSWER_MS * MS,
@@ -185,10 +202,8 @@ final class SidePolls {
     }
     if (event == Event.BROKEN || event == Event.UNANSWERED) {
       node++;
-      failures++;
       dueNs = nowNs + Math.max(dueNs - nowNs, backoff.nextMs() * MS);
     } else if (event == Event.DONE) {
-      failures = 0;
       backoff.reset();
       if (reader != null) {
         lookBackLess();

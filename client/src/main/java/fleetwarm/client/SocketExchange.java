@@ -23,6 +23,7 @@ final class SocketExchange extends Exchange {
     stage = call.stage();
     heldNs = call.heldNs();
     problem = call.problem();
+    delayMs = call.delayMs();
     if (stage == Stage.ANSWERED) {
       isNodeFull = call.isNodeFull();
       noteProgress();

@@ -80,9 +80,6 @@ final class SocketNodes implements Nodes {
       // They only wake this thread. The calls themselves say how they stand.
     }
     look();
-    if (side != null) {
-      side.look();
-    }
   }
 
   /** Otherwise each step of a side poll would wait for one more long turn. */
@@ -100,6 +97,9 @@ final class SocketNodes implements Nodes {
       if (exchange != null) {
         exchange.look();
       }
+    }
+    if (side != null) {
+      side.look();
     }
   }
 

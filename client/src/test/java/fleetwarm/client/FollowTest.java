@@ -78,14 +78,11 @@ class FollowTest extends Fixture {
   }
 
   @Test
-  void start_longOutage_asksFewNodesARoundAndFindsTheOneThatIsBack() throws Exception {
+  void start_longOutage_findsTheOneNodeThatIsBack() throws Exception {
     List<FakeNode> nodes = cluster(5, "a");
     nodes.forEach(node -> node.fault = Fault.NOT_READY);
     CacheClient client = client(nodes);
-    eventually(() -> client.counters().requests() > 3 * 5);
-    long before = client.counters().requests();
-    eventually(() -> client.counters().requests() > before + 2);
-    assertThat(client.counters().requests() - before).isEven();
+    eventually(() -> client.counters().requests() > 5 * 5);
 
     nodes.forEach(node -> node.fault = Fault.SILENT);
     nodes.get(3).fault = Fault.NONE;

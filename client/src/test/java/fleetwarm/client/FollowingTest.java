@@ -186,6 +186,96 @@ class FollowingTest {
     assertThat(cache.instance.reachable).containsExactly(true);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, DEAD", "5, REFUSES", "5, HANGS", "7, DEAD"})
+  void outage_endsWhileAMinorityStaysAway_bringsAnEntryInTime(int nodes, Health fault) {
+    for (int seed = 0; seed < 20; seed++) {
+      cache = new ModelCache(nodes, seed);
+      boot();
+      setAll(Health.DEAD);
+      cache.runFor(8_000 + 700 * seed);
+      setAll(Health.WELL);
+      cache.nodes.subList(0, nodes / 2).forEach(node -> node.health = fault);
+      cache.save(1, 100);
+
+      assertThat(cache.msUntil(cache::hasTheLatest)).isLessThan(PROMISED_MS);
+    }
+  }
+
+  /** A round asks one node more than a minority, and another as often as a token comes. */
+  @ParameterizedTest
+  @CsvSource({"REFUSES, 175", "HANGS, 32"})
+  void outage_ofFiveNodesForLong_asksFewARound(Health fault, int mostInAMinute) {
+    cache = new ModelCache(5, 1);
+    boot();
+    setAll(fault);
+    cache.runFor(240_000);
+    cache.requests.clear();
+    cache.runFor(60_000);
+
+    assertThat(cache.requests).hasSizeBetween(10, mostInAMinute);
+  }
+
+  @Test
+  void refusal_namesADelay_sparesThatNodeForSoLong() {
+    setAll(Health.REFUSES);
+    cache.nodes.get(0).health = Health.HANGS;
+    cache.nodes.get(1).delayMs = 5_000;
+    cache.runFor(4_900);
+
+    assertThat(cache.requests).filteredOn(asked -> asked.node() == 1).hasSize(1);
+    cache.nodes.get(2).health = Health.WELL;
+    assertThat(boot()).isLessThan(PROMISED_MS);
+  }
+
+  @Test
+  void refusal_allNodesNameADelay_isFollowedByAPause() {
+    setAll(Health.REFUSES);
+    cache.nodes.forEach(node -> node.delayMs = 1_000);
+    cache.runFor(900);
+    assertThat(cache.requests).hasSize(3);
+
+    setAll(Health.WELL);
+    assertThat(boot()).isLessThan(700);
+  }
+
+  @Test
+  void idle_allNodesLoseEveryOtherHeartbeat_stopsMovingAndStillLeavesInTime() {
+    cache = new ModelCache(5, 1);
+    cache.nodes.forEach(node -> node.losesEveryOtherHeartbeat = true);
+    cache.runFor(30_000);
+    cache.requests.clear();
+    cache.runFor(120_000);
+    assertThat(cache.requests).hasSizeLessThan(70);
+
+    int server = cache.requests.get(cache.requests.size() - 1).node();
+    cache.nodes.get(server).health = Health.HANGS;
+    cache.nodes.get((server + 1) % 5).health = Health.HANGS;
+    cache.save(1, 100);
+    assertThat(cache.msUntil(cache::hasTheLatest)).isLessThan(1_500);
+  }
+
+  /** Another node may have the entries in another order, and would start over. */
+  @Test
+  void feed_connectionsBreakAfterAFewSegments_goesOnAtTheSameNode() {
+    boot();
+    cache.nodes.forEach(node -> node.breaksAfterSegments = 3);
+    cache.save(20, SEGMENT_BYTES);
+
+    assertThat(cache.msUntil(cache::hasTheLatest)).isLessThan(PROMISED_MS);
+    assertThat(cache.requests).allMatch(asked -> asked.node() == 0);
+  }
+
+  @Test
+  void revocation_whileAPackAndASidePollAreBothLong_arrivesInTime() {
+    beginSlowDownload(LARGE_PACK_SEGMENTS);
+    cache.save(50, SEGMENT_BYTES);
+    cache.runFor(2_000);
+    cache.isRevoked = true;
+
+    assertThat(cache.msUntil(cache.shared.inbox::isRevoked)).isLessThan(1_100);
+  }
+
   @Test
   void idle_proxyLosesHeartbeats_seesNoOutage() {
     cache = new ModelCache(1, 1);

@@ -34,6 +34,9 @@ final class ModelCache {
     int answerMs = 2;
     int bytesPerMs = 100_000;
     boolean losesHeartbeats;
+    boolean losesEveryOtherHeartbeat;
+    int delayMs;
+    int breaksAfterSegments = Integer.MAX_VALUE;
     long sentBytes;
   }
 
@@ -183,6 +186,7 @@ final class ModelCache {
     private final long deadlineNs;
     private final List<Segment> body = new ArrayList<>();
     private boolean isAborted;
+    private int segments;
 
     Call(Asked asked, int silenceMs, long deadlineNs) {
       this.asked = asked;
@@ -196,7 +200,7 @@ final class ModelCache {
       Stage before = stage;
       if (stage == Stage.FAILED || (stage == Stage.ANSWERED && body.isEmpty())) {
         return false;
-      } else if (node.health == Health.DEAD) {
+      } else if (node.health == Health.DEAD || segments == node.breaksAfterSegments) {
         stage = Stage.FAILED;
       } else if (stage == Stage.ANSWERED) {
         send();
@@ -209,6 +213,7 @@ final class ModelCache {
     private void await(long ms) {
       boolean isHeard = ms >= node.answerMs && node.health != Health.HANGS;
       if (isHeard && node.health == Health.REFUSES) {
+        delayMs = node.delayMs;
         head = new Answer.Refused(Answer.Reason.NOT_READY, "catching up");
         stage = Stage.ANSWERED;
       } else if (isHeard && (isRevoked || ms >= asked.follow().waitMs() || !lacking().isEmpty())) {
@@ -221,9 +226,13 @@ final class ModelCache {
         stage = Stage.FAILED;
       } else if (ms - heldNs / MS >= silenceMs) {
         stage = Stage.SILENT;
-      } else if (isHeard && isHeld && !node.losesHeartbeats && ms % Heartbeat.INTERVAL_MS == 0) {
+      } else if (isHeard && isHeld && !node.losesHeartbeats && ms % heartbeatMs() == 0) {
         heldNs = ms * MS;
       }
+    }
+
+    private int heartbeatMs() {
+      return (node.losesEveryOtherHeartbeat ? 2 : 1) * Heartbeat.INTERVAL_MS;
     }
 
     private List<Segment> lacking() {
@@ -251,6 +260,7 @@ final class ModelCache {
       bodyLeft -= bytes;
       frameLeft -= bytes;
       segment = frameLeft == 0 ? body.remove(0) : null;
+      segments += frameLeft == 0 ? 1 : 0;
     }
   }
 }
