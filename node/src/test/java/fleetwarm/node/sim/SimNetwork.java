@@ -93,7 +93,7 @@ final class SimNetwork {
       if (to.replica == null) {
         back(listener::onFailure);
       }
-      to.run(this::answer);
+      to.run(() -> to.beforePeerRequest.accept(this::answer));
     }
 
     private void answer() {

@@ -45,6 +45,9 @@ final class SimNode {
   /** Told of the process's members, after everything that it does. */
   Consumer<Roster> onRoster = roster -> {};
 
+  /** Decides when a request of a peer is answered. */
+  Consumer<Runnable> beforePeerRequest = Runnable::run;
+
   /** The {@code --peers} of its next start. */
   Members members;
 
