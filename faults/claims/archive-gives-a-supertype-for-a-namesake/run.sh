@@ -1,6 +1,6 @@
 #!/bin/sh
 # An instance's archive has a name resolved to a plugin's supertype, where shared code uses the plugin's own class of that name.
-# shellcheck disable=SC2086
+# shellcheck disable=SC2086,SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 export FLEETWARM_OPTIONS='--code plugin.jar'

@@ -1,5 +1,6 @@
 #!/bin/sh
 # An intrinsic stands for all that its method calls, so shared code skips what an agent has woven into such a callee.
+# shellcheck disable=SC2317
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
 . "$here/../../lib/newer-apis/apis.sh"

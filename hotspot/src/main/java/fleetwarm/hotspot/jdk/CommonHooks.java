@@ -15,6 +15,12 @@ import fleetwarm.hotspot.jdk.Description.Unexported;
  */
 public class CommonHooks {
   // For the package install.
+  public static final String CALL_OF_INSTRUCTION =
+      "_ZN12LinkResolver14resolve_invokeER8CallInfo6HandleRK18constantPoolHandleiN9Bytecodes4CodeEP10JavaThread"
+          + " _ZN13SharedRuntime23find_callee_info_helper";
+  public static final String CALL_OF_HANDLE =
+      "_ZN12LinkResolver14resolve_invokeER8CallInfoR6HandleRK12methodHandleN9Bytecodes4CodeEP10JavaThread"
+          + " _ZN13SharedRuntime23find_callee_info_helper";
   public static final String OFFSET_OF_MEMBER =
       "_ZN27java_lang_invoke_MemberName7vmindexEP7oopDesc"
           + " _ZL24find_member_field_offset"

@@ -113,6 +113,8 @@ public class CommonSymbols {
   public static final String COMPILE_TOO_MANY_TRAPS_IN_ALL =
       "_ZN7Compile14too_many_trapsEN14Deoptimization11DeoptReasonEP12ciMethodData";
   public static final String CONSTANT_POOL_HANDLE_END = "_ZN18constantPoolHandleD1Ev";
+  public static final String CONSTANT_POOL_METHOD_AT_IF_LOADED =
+      "_ZN12ConstantPool19method_at_if_loadedERK18constantPoolHandlei";
   public static final String CONSTANT_POOL_HANDLE_NEW = "_ZN18constantPoolHandleC1ERKS_";
   public static final String CONSTANT_POOL_KLASS_NAME_AT = "_ZNK12ConstantPool13klass_name_atEi";
   public static final String CON_P_NODE_VTABLE = "_ZTV8ConPNode";
@@ -193,6 +195,8 @@ public class CommonSymbols {
   public static final String INTERPRETED_VFRAME_LOCALS = "_ZNK17interpretedVFrame6localsEv";
   public static final String INTERPRETED_VFRAME_METHOD = "_ZNK17interpretedVFrame6methodEv";
   public static final String INTERPRETED_VFRAME_VTABLE = "_ZTV17interpretedVFrame";
+  public static final String JAVA_CALLS_CALL_STATIC =
+      "_ZN9JavaCalls11call_staticEP9JavaValueP5KlassP6SymbolS5_P10JavaThread";
   public static final String JAVA_THREAD_HANDLE_SPECIAL_RUNTIME_EXIT_CONDITION =
       "_ZN10JavaThread37handle_special_runtime_exit_conditionEv";
   public static final String JAVA_THREAD_INTERRUPT = "_ZN10JavaThread9interruptEv";

@@ -466,13 +466,6 @@ public final class Description {
     public static final String TRAPS_OF_COPY_OF =
         CommonHooks.TRAPS_OF_COPY_OF + " _ZN14LibraryCallKit13try_to_inlineE";
 
-    public static final String CALL_OF_INSTRUCTION =
-        "_ZN12LinkResolver14resolve_invokeER8CallInfo6HandleRK18constantPoolHandleiN9Bytecodes4CodeEP10JavaThread"
-            + " _ZN13SharedRuntime23find_callee_info_helper";
-    public static final String CALL_OF_HANDLE =
-        "_ZN12LinkResolver14resolve_invokeER8CallInfoR6HandleRK12methodHandleN9Bytecodes4CodeEP10JavaThread"
-            + " _ZN13SharedRuntime23find_callee_info_helper";
-
     private Hook() {}
   }
 }

@@ -519,9 +519,6 @@ public final class Description {
             + " _ZN17ciVirtualCallData14translate_from"
             + " _ZN21ciVirtualCallTypeData14translate_from";
 
-    public static final String CALL_OF_INSTRUCTION = NONE;
-    public static final String CALL_OF_HANDLE = NONE;
-
     private Hook() {}
   }
 }
