@@ -9,10 +9,13 @@ import java.util.Map;
  * What one client may spend on hedges and retries, and which nodes have asked to be left alone.
  *
  * <p>A {@link Race} may always ask one node more than a minority, since the promises need that
- * much. Each further node takes a token, and so does each hedge that has replaced a held poll. Only
+ * much. Each further node takes tokens, and so does each hedge that has replaced a held poll. Only
  * those can leave the budget in debt. It is handed the time, and belongs to one thread.
  */
 final class Budget {
+  /** For a further node while the last is silent, which is how an overloaded one looks. */
+  static final int HEDGE_TOKENS = 3;
+
   private static final long TOKEN_NS = 5_000_000_000L;
   private static final int TOKENS = 8;
   private static final int MOST_DEBT = 4;
@@ -32,12 +35,12 @@ final class Budget {
     emptyAtNs = nowNs - capacityNs;
   }
 
-  boolean trySpend(long nowNs) {
-    boolean hasOne = nowNs - emptyAtNs >= TOKEN_NS;
-    if (hasOne) {
-      spend(1, nowNs);
+  boolean trySpend(int tokens, long nowNs) {
+    boolean hasThem = nowNs - emptyAtNs >= tokens * TOKEN_NS;
+    if (hasThem) {
+      spend(tokens, nowNs);
     }
-    return hasOne;
+    return hasThem;
   }
 
   void spend(int tokens, long nowNs) {

@@ -57,7 +57,7 @@ public final class Fetcher {
     for (List<Integer> broken = new ArrayList<>(); ; ) {
       List<Integer> order = Race.inTurn(node, nodes.size());
       order.removeAll(broken);
-      Budget forAll = new Budget(order.size(), System.nanoTime());
+      Budget forAll = new Budget(order.size() * Budget.HEDGE_TOKENS, System.nanoTime());
       Race race = new Race(nodes, order, forAll, request, wanted, deadlineNs, Chance.RANDOM);
       Download download = new Download(race, pace);
       Event end = drive(download, deadlineNs);

@@ -186,11 +186,15 @@ final class Race {
     int count = runners.size();
     if (count == order.size()
         || (count > 0 && !hasHadItsChance(count - 1, nowNs))
-        || (count > nodes.size() / 2 && !budget.trySpend(nowNs))) {
+        || (count > nodes.size() / 2 && !budget.trySpend(priceAfter(count - 1), nowNs))) {
       return false;
     }
     runners.add(new Runner(order.get(count), ask(order.get(count)), nowNs));
     return true;
+  }
+
+  private int priceAfter(int place) {
+    return failed.contains(runners.get(place)) ? 1 : Budget.HEDGE_TOKENS;
   }
 
   private void retry(long nowNs) {

@@ -204,7 +204,7 @@ class FollowingTest {
 
   /** A round asks one node more than a minority, and another as often as a token comes. */
   @ParameterizedTest
-  @CsvSource({"REFUSES, 175", "HANGS, 32"})
+  @CsvSource({"REFUSES, 175", "HANGS, 20"})
   void outage_ofFiveNodesForLong_asksFewARound(Health fault, int mostInAMinute) {
     cache = new ModelCache(5, 1);
     boot();
@@ -268,6 +268,7 @@ class FollowingTest {
 
   @Test
   void revocation_whileAPackAndASidePollAreBothLong_arrivesInTime() {
+    cache = new ModelCache(1, 1);
     beginSlowDownload(LARGE_PACK_SEGMENTS);
     cache.save(50, SEGMENT_BYTES);
     cache.runFor(2_000);
