@@ -61,6 +61,7 @@ final class Skipped {
     return method.hasIntrinsic()
         && (holder == StringBuilder.class
             || holder == StringBuffer.class
+            || (holder == String.class && method.name().equals("<init>"))
             || (holder == Integer.class && method.name().equals("toString")));
   }
 
