@@ -167,3 +167,25 @@ That falls short of 2,000, and none ran on the last commit. The machine was over
 At 160ad050, on Temurin 25.0.3, `fleetwarm lab fuzz --java --batch 50 --collectors Z,G1,Serial,Z,Parallel` found no fault in seeds 70,000 to 72,299. The first 2,000 took 64 minutes on nine cores. Later commits of 0.7 do not change what is compiled or installed.
 
 On conda-forge's 21.0.10 it found none in seeds 80,050 to 80,149, with G1 and the serial collector. Two more batches showed nothing: by mistake they asked for ZGC, which is not served there, so they ran as plain `java` and the fuzzer reported that as 18 faults.
+
+## Archives, weavers and the instance's own C2
+
+At 160ad050, 325 fresh seeds found none of the wrong answers that testers then found by reading. The fuzzer had no archive and no agent. It also turned `OmitStackTraceInFastThrow` off in every JVM, which hid a whole kind of fault. Each seed now has three more programs, from `generator/Sketches`.
+
+| Program | What it does | What it needs |
+| --- | --- | --- |
+| Plugins | Each is in a loader of its own, may be loaded anew, and uses what its indirect supertypes declare. The consumer does so late. | Three batches in five have an archive or an AOT cache. Plain `java` and one instance do without it. |
+| Callers | Call methods of the JDK's that have intrinsics or lie behind one, and test what a handle returns. | Two batches in five have an agent. It redefines four classes, early, late or never, and marks two with an interface as they load. The consumer's agent chooses anew. |
+| Strays | Their traffic traps the cached code, runs on in the instance's own C2, and then has its first fault. | A seeder and an instance of their own, with the JVM's default for kept exceptions |
+
+The request that shows the weaving is compared only where cached code runs alone, because the JVM's own intrinsics skip what is woven too.
+
+**Against 642e7c48,** with `--launcher` and `--batch 6`:
+
+| Fault | Seeds | Programs that showed it |
+| --- | --- | --- |
+| An initializer is skipped | 6 to 11 with an archive and `--public`; 18 to 23 with an AOT cache | 0 of 6; 2 of 6 |
+| What is woven is skipped, or an `instanceof` is wrong | 12 to 17 and 24 to 29 | 12 of 12 |
+| A first exception has no message | 0 to 29 | 5 of 30 |
+
+The first run missed the archive's fault, because the request `call` ends with `all`, and so every consumer came early.

@@ -2,10 +2,12 @@ package fleetwarm.lab.fuzz;
 
 import fleetwarm.lab.fuzz.generator.Crowd;
 import fleetwarm.lab.fuzz.generator.Latecomers;
+import fleetwarm.lab.fuzz.generator.Sketches;
 import fleetwarm.lab.fuzz.jvm.Batch;
 import fleetwarm.lab.fuzz.process.Outcome;
 import fleetwarm.lab.fuzz.program.Findings;
 import fleetwarm.lab.fuzz.program.Scenario;
+import fleetwarm.lab.measure.Launcher;
 import fleetwarm.lab.stock.Jdk;
 import fleetwarm.lab.support.Commands;
 import java.io.IOException;
@@ -75,6 +77,12 @@ public final class FuzzCommand implements Callable<Integer> {
       description = "With --java: those that batches take in turn. There is also Z.")
   List<String> collectors = List.of();
 
+  @Option(
+      names = "--launcher",
+      paramLabel = "DIR",
+      description = "With --java: check another version, as a built checkout or an installation.")
+  @Nullable Path launcher;
+
   public static void main(String[] arguments) {
     Commands.runAndExit(new FuzzCommand(), arguments);
   }
@@ -82,6 +90,9 @@ public final class FuzzCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     long startNanos = System.nanoTime();
+    if (launcher != null) {
+      Launcher.test(launcher);
+    }
     Jdk jdk = stock ? Jdk.choose(jdk25) : null;
     int size = stock ? Math.max(1, batch) : 1;
     ExecutorService workers = Executors.newFixedThreadPool(Math.max(1, threads));
@@ -118,6 +129,9 @@ public final class FuzzCommand implements Callable<Integer> {
       if (stock) {
         scenarios.add(Crowd.scenario(seed + i));
         scenarios.add(Latecomers.scenario(seed + i));
+        scenarios.add(Sketches.plugins(seed + i));
+        scenarios.add(Sketches.callers(seed + i));
+        scenarios.add(Sketches.strays(seed + i));
       }
       for (Scenario scenario : scenarios) {
         System.out.printf(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import fleetwarm.lab.fuzz.generator.Sketches;
 import fleetwarm.lab.fuzz.jvm.host.Host;
 import fleetwarm.lab.fuzz.jvm.host.Jolts;
 import fleetwarm.lab.fuzz.program.Findings;
@@ -78,9 +79,10 @@ public final class Batch {
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("fleetwarm-fuzz-" + first + "-");
     Batch batch = new Batch(jdk, Setup.ofBatch(collectors, number), folder);
+    batch.add("batches_with_" + batch.setup.surroundings().name().toLowerCase(Locale.ROOT), 1);
     List<Tenant> tenants = new ArrayList<>();
     LongStream.range(first, first + seeds).forEach(seed -> tenants.addAll(Tenant.of(seed)));
-    new Inputs(folder, tenants).write();
+    new Inputs(folder, tenants, batch.setup, jdk).write();
     try (Scratch scratch = new Scratch()) {
       Cache cache = startCache(scratch);
       for (Role role : Role.values()) {
@@ -88,8 +90,14 @@ public final class Batch {
           if (between != null && batch.run(role, scratch, cache)) {
             batch.runBetween(between, number, scratch, cache);
           }
+        } else if (role == Role.TRAINER) {
+          if (batch.setup.surroundings().hasArchive()) {
+            batch.run(role, scratch, cache);
+          }
         } else if (batch.run(role, scratch, cache) && !role.isPlain()) {
-          batch.compare(role);
+          if (role != Role.STEADY_SEEDER) {
+            batch.compare(role);
+          }
           batch.count(role);
         }
       }
@@ -113,7 +121,7 @@ public final class Batch {
       command = new ArrayList<>(List.of(Launcher.script(), "java"));
       command.addAll(cache.arguments());
       command.addAll(setup.options());
-      command.addAll(role.past == Inputs.Past.SEEDER ? List.of("--seed") : List.of());
+      command.addAll(role.seeds() ? List.of("--seed") : List.of());
       if (role == Role.FOREBEAR) {
         Path more = Files.createDirectory(folder.resolve("earlier-release"));
         Files.writeString(more.resolve("Version.class"), "1");
@@ -172,7 +180,12 @@ public final class Batch {
     int expectedLine = 0;
     while (line < got.size() || (expectedLine < expected.size() && role != Role.SEEDER)) {
       String wanted = lineOf(expected, expectedLine);
-      if (wanted.equals(lineOf(got, line))) {
+      if (wanted.equals(Host.REQUEST + Sketches.ODD)
+          && setup.surroundings().hasWeaver()
+          && !role.compilesNoProgram()) {
+        line = nextRequest(got, line + 1);
+        expectedLine = nextRequest(expected, expectedLine + 1);
+      } else if (wanted.equals(lineOf(got, line))) {
         add("lines_compared", 1);
         line++;
         expectedLine++;
@@ -209,7 +222,11 @@ public final class Batch {
     statistics.keySet().stream()
         .filter(key -> COUNTED.contains(key) || key.startsWith("not_shared_"))
         .forEach(key -> add(key, statistics.get(key).getAsLong()));
-    if (role == Role.SEEDER) {
+    if (role == Role.STRAYING) {
+      add("strays_installed", statistics.get("installed_from_cache").getAsLong());
+      add("strays_invalidated", statistics.get("invalidated").getAsLong());
+    }
+    if (role.seeds() || role == Role.STRAYING) {
       return;
     }
     String kind = role.compilesNoProgram() ? "cached_only_" : "mixed_";

@@ -6,8 +6,10 @@ import fleetwarm.lab.fuzz.jvm.host.Callers;
 import fleetwarm.lab.fuzz.jvm.host.Host;
 import fleetwarm.lab.fuzz.jvm.host.Jolts;
 import fleetwarm.lab.fuzz.jvm.host.Pace;
+import fleetwarm.lab.fuzz.jvm.host.Weaver;
 import fleetwarm.lab.fuzz.program.History;
 import fleetwarm.lab.fuzz.program.StockSystem;
+import fleetwarm.lab.stock.Jdk;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,18 +20,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import jdk.test.whitebox.WhiteBox;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /** Writes the jars and scripts of a batch. */
-record Inputs(Path folder, List<Tenant> tenants) {
+record Inputs(Path folder, List<Tenant> tenants, Setup setup, Jdk jdk) {
   static final String HOST = "host.jar";
   static final String BOOT = "boot.jar";
   static final String BUILDS = "builds.jar";
+  static final String WEAVER = "weaver.jar";
 
   /** Keeps the programs out of all methods but their own, whose cached code inlines them. */
   static final String DIRECTIVES = "directives.json";
@@ -42,10 +47,21 @@ record Inputs(Path folder, List<Tenant> tenants) {
     PUBLISHER,
     /** Cut short at random, so that what follows in the publisher's surprises the code. */
     SEEDER,
-    CONSUMER;
+    CONSUMER,
+    /** These two have only the programs that stray, and the others have none of those. */
+    STEADY,
+    STRAYING;
+
+    boolean consumes() {
+      return this == CONSUMER || this == STRAYING;
+    }
+
+    boolean hasStrays() {
+      return this == STEADY || this == STRAYING;
+    }
 
     History of(Tenant tenant) {
-      return this == CONSUMER ? tenant.scenario().consumer() : tenant.scenario().publisher();
+      return consumes() ? tenant.scenario().consumer() : tenant.scenario().publisher();
     }
 
     String script() {
@@ -59,17 +75,22 @@ record Inputs(Path folder, List<Tenant> tenants) {
 
   void write() throws IOException {
     List<String> host = new ArrayList<>(List.of(Host.class.getPackageName() + ".Throwables"));
-    List.of(Host.class, Jolts.class, Pace.class, Callers.class, StockSystem.class)
+    List.of(Host.class, Jolts.class, Pace.class, Callers.class, Weaver.class, StockSystem.class)
         .forEach(type -> host.add(type.getName()));
     jar(HOST, copies(host));
     jar(BOOT, copies(List.of(Type.getInternalName(WhiteBox.class))));
     Map<String, byte[]> builds = firstClass("builds");
     tenants.forEach(tenant -> builds.putAll(tenant.moved(tenant.program().build())));
     jar(BUILDS, builds);
+    Manifest agent = new Manifest();
+    agent.getMainAttributes().putValue("Manifest-Version", "1.0");
+    agent.getMainAttributes().putValue("Premain-Class", Weaver.class.getName());
+    agent.getMainAttributes().putValue("Can-Redefine-Classes", "true");
+    jar(WEAVER, agent, Weaving.classes(jdk));
     Files.writeString(folder.resolve(DIRECTIVES), directives());
     for (Past past : Past.values()) {
       Map<String, byte[]> plugins = firstClass("plugins");
-      for (Tenant tenant : tenants) {
+      for (Tenant tenant : tenantsOf(past)) {
         String edition = past.of(tenant).edition();
         plugins.putAll(tenant.moved(tenant.program().plugins(edition)));
       }
@@ -88,10 +109,17 @@ record Inputs(Path folder, List<Tenant> tenants) {
             Jolts.GUESTS, Pace.class.getName(), Pace.HERALD, Jolts.class.getName(), Jolts.JOLT);
   }
 
+  private List<Tenant> tenantsOf(Past past) {
+    return tenants.stream().filter(tenant -> tenant.strays() == past.hasStrays()).toList();
+  }
+
   private List<String> script(Past past) {
     List<String> script = new ArrayList<>();
     Map<Integer, List<String>> steps = new TreeMap<>();
-    for (Tenant tenant : tenants) {
+    IntFunction<List<String>> stepAt =
+        at -> steps.computeIfAbsent(at, step -> new ArrayList<>(List.of("pause")));
+    setup.weavingOf(past).steps().forEach((type, at) -> stepAt.apply(at).add("weave " + type));
+    for (Tenant tenant : tenantsOf(past)) {
       String name = tenant.name();
       History history = past.of(tenant);
       history
@@ -104,9 +132,7 @@ record Inputs(Path folder, List<Tenant> tenants) {
       for (int i = 0; i < length; i++) {
         String request = history.requests().get(i);
         int times = request.startsWith("call") ? REPEATS : 1;
-        steps
-            .computeIfAbsent(i, step -> new ArrayList<>(List.of("pause")))
-            .add("ask " + name + " " + times + " " + request);
+        stepAt.apply(i).add("ask " + name + " " + times + " " + request);
       }
     }
     steps.values().forEach(script::addAll);
@@ -132,9 +158,13 @@ record Inputs(Path folder, List<Tenant> tenants) {
   }
 
   private void jar(String name, Map<String, byte[]> classes) throws IOException {
+    jar(name, new Manifest(), classes);
+  }
+
+  private void jar(String name, Manifest manifest, Map<String, byte[]> classes) throws IOException {
     try (var out =
-        new ZipOutputStream(
-            new BufferedOutputStream(Files.newOutputStream(folder.resolve(name))))) {
+        new JarOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(folder.resolve(name))), manifest)) {
       for (Map.Entry<String, byte[]> file : classes.entrySet()) {
         out.putNextEntry(new ZipEntry(file.getKey() + ".class"));
         out.write(file.getValue());

@@ -10,6 +10,9 @@ enum Role {
   /** Plain java interprets the programs, because its compilers have a fault that they meet. */
   PLAIN_PUBLISHER(Past.PUBLISHER, Flags.UNCOMPILED),
   PLAIN_CONSUMER(Past.CONSUMER, Flags.UNCOMPILED),
+  PLAIN_STRAYING(Past.STRAYING, Flags.UNCOMPILED),
+  /** Makes the archive, in a batch that has one. */
+  TRAINER(Past.PUBLISHER, Flags.UNCOMPILED),
   /** The seeder of an earlier release, which runs only if its profiles are to be inherited. */
   FOREBEAR(Past.SEEDER, Flags.SEEDING),
   SEEDER(Past.SEEDER, Flags.SEEDING),
@@ -25,7 +28,11 @@ enum Role {
       Past.CONSUMER,
       Flags.INSTANCE
           + Flags.forPrograms("CompileThresholdScaling", "0.2")
-          + "-Djolts.collect=20 -Djolts.discard=300");
+          + "-Djolts.collect=20 -Djolts.discard=300"),
+  /** These two are a build of their own, whose C2 may throw kept exceptions, as by default. */
+  STEADY_SEEDER(Past.STEADY, Flags.SEEDING),
+  /** Its traffic traps cached code, and then runs on in its own C2's. */
+  STRAYING(Past.STRAYING, Flags.INSTANCE + "-Dpace=compiling -Djolts.gap=0");
 
   final Past past;
   private final String flags;
@@ -40,7 +47,11 @@ enum Role {
   }
 
   boolean isPlain() {
-    return this == oracle();
+    return this == oracle() || this == TRAINER;
+  }
+
+  boolean seeds() {
+    return flags.equals(Flags.SEEDING);
   }
 
   boolean compilesNoProgram() {
@@ -48,14 +59,18 @@ enum Role {
   }
 
   Role oracle() {
-    return past == Past.CONSUMER ? PLAIN_CONSUMER : PLAIN_PUBLISHER;
+    return switch (past) {
+      case PUBLISHER, SEEDER -> PLAIN_PUBLISHER;
+      case CONSUMER -> PLAIN_CONSUMER;
+      case STEADY, STRAYING -> PLAIN_STRAYING;
+    };
   }
 
-  private static final class Flags {
+  static final class Flags {
     /**
      * Scales thresholds out of reach. A method that is excluded would get no cached code either.
      */
-    private static final String NEVER = "1000000.0";
+    static final String NEVER = "1000000.0";
 
     static final String INSTANCE =
         "-Xmx600m -Xmn16m -Dpace=instance -Djolts.gap=150 -XX:CompileCommand=CompileThresholdScaling,%s::%s,%s "

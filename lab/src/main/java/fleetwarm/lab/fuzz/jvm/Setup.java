@@ -6,20 +6,56 @@ import fleetwarm.lab.fuzz.jvm.host.Pace;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 
 /**
- * What all JVMs of a batch have in common. Twenty-four batches in a row try every combination.
+ * What all JVMs of a batch have in common. Twenty-four batches in a row try every combination of
+ * the first four, and five try all surroundings.
  *
  * @param isPublic whether the programs' statics may be folded whatever they hold
  * @param ownLoader whether the builds are in a loader that an instance never asks for a class
  */
-record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean ownLoader) {
+record Setup(
+    String collector,
+    boolean compactHeaders,
+    boolean isPublic,
+    boolean ownLoader,
+    Surroundings surroundings,
+    long number) {
+  private static final String ARCHIVE = "classes.archive";
+
+  /** JDK 21 has an archive in place of an AOT cache. */
+  enum Surroundings {
+    NONE,
+    ARCHIVE,
+    WEAVER,
+    AOT_CACHE,
+    ARCHIVE_AND_WEAVER;
+
+    boolean hasArchive() {
+      return this != NONE && this != WEAVER;
+    }
+
+    boolean hasWeaver() {
+      return this == WEAVER || this == ARCHIVE_AND_WEAVER;
+    }
+  }
+
   static Setup ofBatch(List<String> collectors, long number) {
+    Surroundings[] all = Surroundings.values();
     return new Setup(
         collectors.get(Math.floorMod(number, collectors.size())),
         (number & 1) != 0,
         (number & 2) == 0,
-        (number & 4) != 0);
+        (number & 4) != 0,
+        // With five collectors, each must still meet all of them.
+        all[Math.floorMod(number + number / all.length, all.length)],
+        number);
+  }
+
+  /** A consumer's agent has other options than its seeder's. */
+  Weaving weavingOf(Inputs.Past past) {
+    return new Weaving(new Random(2 * number + (past.consumes() ? 1 : 0)).nextLong());
   }
 
   /**
@@ -53,7 +89,7 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
                 "-XX:ActiveProcessorCount=2",
                 "-Djava.util.concurrent.ForkJoinPool.common.parallelism=4",
                 "-Djdk.virtualThreadScheduler.parallelism=6",
-                "-XX:-OmitStackTraceInFastThrow",
+                "-XX:" + (role.past.hasStrays() ? "+" : "-") + "OmitStackTraceInFastThrow",
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:ErrorFile=" + role + "/crash.log",
                 "-XX:+UnlockDiagnosticVMOptions",
@@ -63,6 +99,16 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
                 "-XX:CompileCommand=dontinline," + Pace.class.getName() + "::" + Pace.HERALD,
                 "-XX:CompileCommand=dontinline," + Jolts.class.getName() + "::" + Jolts.JOLT));
     arguments.addAll(role.flags());
+    arguments.addAll(forArchive(role, isJdk21));
+    if (surroundings.hasWeaver() && role != Role.TRAINER) {
+      arguments.add("-javaagent:" + Inputs.WEAVER + "=" + weavingOf(role.past).marked());
+      // A class that only a handle returns is then named by no instruction.
+      arguments.add("-XX:CompileCommand=dontinline,java.time.*::of*");
+      for (String methods : role.compilesNoProgram() ? Weaving.INTRINSICS : List.<String>of()) {
+        arguments.add(
+            "-XX:CompileCommand=CompileThresholdScaling," + methods + "," + Role.Flags.NEVER);
+      }
+    }
     if (collector.equals("Z")) {
       // Its barriers take their slow paths only while it collects.
       arguments.add("-XX:ZCollectionIntervalMinor=0.1");
@@ -80,5 +126,20 @@ record Setup(String collector, boolean compactHeaders, boolean isPublic, boolean
             role.past.plugins(),
             role.name()));
     return arguments;
+  }
+
+  /** Plain java and one instance do without it. */
+  private List<String> forArchive(Role role, boolean isJdk21) {
+    if (!surroundings.hasArchive() || role == role.oracle() || role == Role.CONSUMER) {
+      return List.of();
+    }
+    if (surroundings == Surroundings.AOT_CACHE && !isJdk21) {
+      return role == Role.TRAINER
+          ? List.of("-XX:AOTCacheOutput=" + ARCHIVE, "-XX:-AOTAdapterCaching")
+          : List.of("-XX:AOTCache=" + ARCHIVE, "-XX:AOTMode=on");
+    }
+    return role == Role.TRAINER
+        ? List.of("-XX:ArchiveClassesAtExit=" + ARCHIVE)
+        : List.of("-XX:SharedArchiveFile=" + ARCHIVE, "-Xshare:on");
   }
 }

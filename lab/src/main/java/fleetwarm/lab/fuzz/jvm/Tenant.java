@@ -4,6 +4,7 @@ import fleetwarm.lab.fuzz.generator.Crowd;
 import fleetwarm.lab.fuzz.generator.Generator;
 import fleetwarm.lab.fuzz.generator.Helpers;
 import fleetwarm.lab.fuzz.generator.Latecomers;
+import fleetwarm.lab.fuzz.generator.Sketches;
 import fleetwarm.lab.fuzz.generator.Upgrade;
 import fleetwarm.lab.fuzz.jvm.host.Host;
 import fleetwarm.lab.fuzz.jvm.host.Jolts;
@@ -42,7 +43,14 @@ record Tenant(String name, Scenario scenario, Program program) {
         of(name + "u", Upgrade.scenario(seed)),
         of(name + "t", Crowd.scenario(seed)),
         of(name + "l", Latecomers.scenario(seed)),
-        of(name + "h", Helpers.scenario(seed)));
+        of(name + "h", Helpers.scenario(seed)),
+        of(name + "p", Sketches.plugins(seed)),
+        of(name + "c", Sketches.callers(seed)),
+        of(name + "s", Sketches.strays(seed)));
+  }
+
+  boolean strays() {
+    return name.endsWith("s");
   }
 
   private static Scenario withOtherPieces(Scenario usual, long seed) {
@@ -58,6 +66,9 @@ record Tenant(String name, Scenario scenario, Program program) {
       case 't' -> "crowds";
       case 'l' -> "latecomers";
       case 'h' -> "helpers";
+      case 'p' -> "plugins";
+      case 'c' -> "callers";
+      case 's' -> "strays";
       default -> "services";
     };
   }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Runs many programs in one JVM, a request of each in turn. Its arguments are a script, the jar of
  * the builds, that of the plugins, and the folder for its results.
  *
- * <p>A script's lines are "set PROGRAM NAME VALUE", "ask PROGRAM TIMES REQUEST" and "pause".
+ * <p>A script's lines are "set PROGRAM NAME VALUE", "ask PROGRAM TIMES REQUEST", "weave CLASS" and
+ * "pause".
  */
 public final class Host {
   /** Each line is a program's name, a space and what it printed. */
@@ -48,7 +49,7 @@ public final class Host {
   private static final Pattern UNVERIFIABLE =
       Pattern.compile("java\\.lang\\.(VerifyError|NoClassDefFoundError|.* overrides final method)");
 
-  private static @Nullable ClassLoader plugins;
+  private static @Nullable URLClassLoader plugins;
   private static String program = "";
 
   private Host() {}
@@ -66,9 +67,15 @@ public final class Host {
     Jolts.save(results);
   }
 
-  /** Stands in for {@code Class.forName}, whose names lack the program's package. */
+  /**
+   * Stands in for {@code Class.forName}, whose names lack the program's package. A class of the
+   * package "own" gets a new loader each time.
+   */
   public static Class<?> forName(String name) throws ClassNotFoundException {
-    return Class.forName(program + "." + name, true, requireNonNull(plugins));
+    URLClassLoader usual = requireNonNull(plugins);
+    ClassLoader loader =
+        name.startsWith("own.") ? new URLClassLoader(usual.getURLs(), usual.getParent()) : usual;
+    return Class.forName(program + "." + name, true, loader);
   }
 
   private static void play(List<String> script, ClassLoader builds, Pace pace, Writer transcript)
@@ -79,6 +86,10 @@ public final class Host {
       String[] words = line.split(" ", 4);
       if (words[0].equals("pause")) {
         pace.pause();
+        continue;
+      }
+      if (words[0].equals("weave")) {
+        Weaver.redefine(words[1]);
         continue;
       }
       program = words[1];
@@ -117,9 +128,9 @@ public final class Host {
   }
 
   /** If the jar is on the class path too, the new loader defines nothing. */
-  private static ClassLoader open(Path jar, ClassLoader parent, String name)
+  private static URLClassLoader open(Path jar, ClassLoader parent, String name)
       throws IOException, ClassNotFoundException {
-    ClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, parent);
+    URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, parent);
     loader.loadClass(name + "." + FIRST_CLASS);
     return loader;
   }

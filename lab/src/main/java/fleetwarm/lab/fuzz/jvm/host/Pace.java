@@ -6,8 +6,8 @@ import jdk.test.whitebox.WhiteBox;
 
 /**
  * Holds the programs back while a seeder compiles, or an instance fetches and installs code, or
- * they would be over before it came. The property {@code pace} is "seeder" or "instance"; plain
- * java has none.
+ * they would be over before it came. The property {@code pace} is "seeder", "instance", or
+ * "compiling" for an instance that waits for its own compilers too. Plain java has none.
  */
 public final class Pace {
   /** The method whose code shows that the pack has come. Keep an instance's compilers off it. */
@@ -20,11 +20,11 @@ public final class Pace {
   private static final long SEEDER_START_MS = 1_000;
   private static final long PATIENCE_NS = 120_000_000_000L;
 
-  private final boolean seeds;
+  private final boolean compiles;
   private final List<Thread> gates;
 
-  private Pace(boolean seeds, List<Thread> gates) {
-    this.seeds = seeds;
+  private Pace(boolean compiles, List<Thread> gates) {
+    this.compiles = compiles;
     this.gates = gates;
   }
 
@@ -47,14 +47,14 @@ public final class Pace {
       return new Pace(true, List.of());
     }
     return new Pace(
-        false,
+        pace.equals("compiling"),
         Thread.getAllStackTraces().keySet().stream()
             .filter(thread -> thread.getName().equals("fleetwarm-gate"))
             .toList());
   }
 
   void pause() throws InterruptedException {
-    while (seeds && new WhiteBox().getCompileQueueSize(ANY_LEVEL) > 0) {
+    while (compiles && new WhiteBox().getCompileQueueSize(ANY_LEVEL) > 0) {
       Thread.sleep(PAUSE_MS);
     }
     for (Thread gate : gates) {
