@@ -4,6 +4,7 @@ import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.seeder.Ending;
 import fleetwarm.hotspot.vm.ExitCall;
 import fleetwarm.hotspot.vm.MainThread;
+import fleetwarm.hotspot.wire.Ports;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,11 @@ final class ExitHook extends Thread {
   /** For so long this thread may itself be stuck. */
   private static final int SILENT_SECONDS = 10;
 
+  /** Whether the service's threads stand still. */
+  volatile boolean isAlone;
+
   private final Instance instance;
+  private boolean holdsPorts = true;
   private long status = ExitCall.UNKNOWN;
   private volatile @Nullable ExitDeadline deadline;
   private volatile boolean hurries;
@@ -56,6 +61,10 @@ final class ExitHook extends Thread {
     if (set != null) {
       set.putOff(SILENT_SECONDS);
     }
+    if (isAlone && holdsPorts) {
+      holdsPorts = false;
+      releasePorts();
+    }
     if (waitedMs >= nextCheckMs && set != null) {
       nextCheckMs += SIGNAL_CHECK_MS;
       try {
@@ -65,6 +74,14 @@ final class ExitHook extends Thread {
       }
     }
     return !hurries && waitedMs < lastMs;
+  }
+
+  private void releasePorts() {
+    try {
+      Ports.release();
+    } catch (OutOfMemoryError fullHeap) {
+      hurry();
+    }
   }
 
   /** From now on it waits no longer than any instance does. */

@@ -26,13 +26,14 @@ final class Standstill {
   }
 
   /** It naps in C, as a virtual thread that waited in Java would need a carrier to come back. */
-  void keepUntilEndOf(Thread awaited) {
+  void keepUntilEndOf(ExitHook awaited) {
     for (int blocked = 0; awaited.isAlive() && blocked < MOST_BLOCKED_LOOKS; ) {
       int found = suspension.look(cleaning);
       if ((found & Suspension.RAN) != 0) {
         Native.call(nap, RETRY_MICROS, 0, 0);
         continue; // It may still run, or have started another.
       }
+      awaited.isAlone = true;
       blocked = (found & Suspension.BLOCKED) != 0 ? blocked + 1 : 0;
       for (int naps = 0; naps < NAPS_BETWEEN_LOOKS && awaited.isAlive(); naps++) {
         Native.call(nap, NAP_MICROS, 0, 0);

@@ -1,0 +1,20 @@
+# A seeder that had ended kept its ports
+
+**Found by** a model that read the manual, which stated it as a limit.
+
+**How it showed.** While a seeder compiled and saved after its service's exit, a successor could not bind the service's ports, and callers hung. That took up to 6 s after a signal, and up to 140 s otherwise. It matters where a successor does not wait for the process's end, as when a service restarts itself.
+
+**Cause.** The exit suspends the service's threads, and left their descriptors open.
+
+**Fix.** Once the threads stand still, `wire/Ports` puts a silent socket in the place of each TCP listener, of each connection that came in there, and of each UDP socket that waits at a port. A thread that is blocked in `accept` or `poll` keeps the old socket alive, so each thread then gets SIGXFSZ, which the JVM catches only to ignore it.
+
+- `shutdown` would need no signal, but would also end a listener that systemd or a child shares.
+- `/dev/null` in the socket's place would give a native thread errors, and it might abort with another status.
+
+**Test.** `faults/seeder/ended-seeder-keeps-its-ports`, in which all four checks failed before.
+
+**Cost.** A few system calls for each descriptor, after the service has stopped. `--metrics` no longer answers during that part of a seeder's exit.
+
+## Locks
+
+File locks are still kept, and `faults/seeder/ended-seeder-keeps-its-locks` shows that as an expected failure. A lock says that nobody else writes, and the end of a process frees it only when all threads are dead. We cannot suspend a library's own threads, such as those in which RocksDB compacts, nor a thread amid a native call. To free a lock beside those could corrupt the service's data, which is worse than a wait. Not tried: freeing only the locks of `FileChannel`, in a process where no thread is in native code.
