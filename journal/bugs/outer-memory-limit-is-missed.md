@@ -8,6 +8,8 @@
 
 **Fix.** The launcher also reads `hierarchical_memory_limit`. What other containers use of that limit cannot be seen from inside.
 
+**It came back.** e64f6ce4 deleted that code with `--aot`, and its case too. A model found that by reading: such a pod bid to seed, and had no guard. `MemoryLimit` now reads the field. Version 2 has no such field, so there a limit above the container's group cannot be seen.
+
 **Cost.** None.
 
-**Test.** `faults/aot/outer-memory-limit-is-missed`, which failed before the fix.
+**Test.** `faults/seeding/outer-memory-limit-is-missed`, which fails without the fix, and `MemoryLimitTest`.

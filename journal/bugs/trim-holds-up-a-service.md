@@ -16,6 +16,8 @@
 
 **The count can stall too.** A trim skips small free blocks, but `mallinfo` visits each under the same lock. [A tester](../reviews/trims-counters-and-short-jobs.md) freed 2 million blocks of 200 bytes in random order: each count took 0.9 s of CPU time, where a trim took under 10 ms. So a seeder that has once counted over 50,000 neither counts again nor makes routine trims. Timing the trim in place of counting was not built, as the first trim of the 2 GB above would stall as before.
 
+**Counting all blocks was wrong for a large service.** The seeder of Keycloak has 12,000 to 25,000 free blocks, so it never trimmed, and kept 200 MB of them. Under 2,000 were of a page or more, and only those cost a trim anything. `malloc_info` tells the sizes, so the limit of 5,000 is now on those.
+
 **Not built.** The seeder could give back only the compilers' blocks, by `madvise` before each is freed. That takes no lock, but needs a new hook, and C2 would fault its pages in again for each large compile.
 
 **What remains.** With under 96 MiB of room a seeder still trims at any cost, for the 5 s at most until it stops, and later when the last room is going. A few very large free blocks pass the count. A service that frees millions of small blocks between two counts waits for one long count, which 0.6 did not make.

@@ -18,6 +18,9 @@ public final class HeapSizing {
   /** A larger heap takes long to collect, and our garbage counts for little in it. */
   private static final long SMALL_HEAP_BYTES = 256 << 20;
 
+  /** To collect a larger one would stop the service for seconds. */
+  private static final long LARGEST_CLEARED_BYTES = 1 << 30;
+
   /** The service waits for our collections for one part in so many. */
   private static final int SHARE = 100;
 
@@ -25,6 +28,14 @@ public final class HeapSizing {
   private static final String STEP = "G1ExpandByPercentOfAvailable";
 
   private static final long USUAL_STEP = VmFlags.get(STEP);
+
+  /**
+   * G1 adds a region even with a step of 0, while its pauses take over one part in this and one.
+   */
+  private static final String PAUSES = "GCTimeRatio";
+
+  private static final long USUAL_PAUSES = VmFlags.get(PAUSES);
+  private static final long LONG_PAUSES = Math.min(3, USUAL_PAUSES);
 
   /** For what the service has yet to take outside its heap. */
   private static final long SPARED_BYTES = 96 << 20;
@@ -53,8 +64,11 @@ public final class HeapSizing {
   public static void fitInto(long room) {
     Runtime runtime = Runtime.getRuntime();
     long percentBytes = Math.max(1, (runtime.maxMemory() - runtime.totalMemory()) / 100);
-    VmFlags.setUnlessGiven(
-        STEP, Math.clamp((room - SPARED_BYTES) / 4 / percentBytes, 0, USUAL_STEP));
+    long step = Math.clamp((room - SPARED_BYTES) / 4 / percentBytes, 0, USUAL_STEP);
+    if (VmFlags.isOn("UseG1GC")) {
+      VmFlags.setUnlessGiven(STEP, step);
+      VmFlags.setUnlessGiven(PAUSES, step == 0 ? LONG_PAUSES : USUAL_PAUSES);
+    }
   }
 
   /**
@@ -68,6 +82,15 @@ public final class HeapSizing {
     long before = size;
     size = Runtime.getRuntime().totalMemory();
     return size > before && size <= SMALL_HEAP_BYTES;
+  }
+
+  /** For a seeder that stops, so that the service's objects take the pages of its old garbage. */
+  public void clearAway() {
+    if (isSerial && Runtime.getRuntime().totalMemory() <= LARGEST_CLEARED_BYTES) {
+      collect();
+    } else {
+      reconsider();
+    }
   }
 
   public void collect() {

@@ -40,8 +40,8 @@ public final class MemoryBudget {
 
   private static final long LEAST_PAUSE_NS = 20_000_000;
 
-  /** All of the heap, and the part of it that is surely resident, in bytes. */
-  record Heap(long most, long touched) {}
+  /** The heap's limit, its size, and the part of that which is surely resident, in bytes. */
+  record Heap(long most, long size, long touched) {}
 
   private final Supplier<MemoryLimit.Reading> limit;
   private final Supplier<Heap> heap;
@@ -60,6 +60,12 @@ public final class MemoryBudget {
     return limit.get().room();
   }
 
+  /** What is left of that room once the heap has been touched up to its present size. */
+  public long besideHeap(long room) {
+    Heap own = heap.get();
+    return room - (own.size - own.touched);
+  }
+
   /** Whether a large compile may not fit into that room. */
   public static boolean isTight(long room) {
     return room < TIGHT_BYTES;
@@ -75,7 +81,12 @@ public final class MemoryBudget {
     MemoryLimit.Reading now = limit.get();
     Heap own = heap.get();
     long sure = now.room() - (own.most - own.touched) - GROWTH_BYTES;
-    return Math.max(now.limit() / use.parts, takenBytes + sure / 2);
+    long share = now.limit() / use.parts;
+    if (use == Use.SEEDING) {
+      // A heap is touched up to its size sooner or later, even if that leaves less than a tenth.
+      share = Math.min(share, takenBytes + besideHeap(now.room()) - TIGHT_BYTES);
+    }
+    return Math.max(share, takenBytes + sure / 2);
   }
 
   private static final class OwnHeap implements Supplier<Heap> {
@@ -87,7 +98,7 @@ public final class MemoryBudget {
     public synchronized Heap get() {
       long size = runtime.totalMemory();
       mostUsed = Math.min(size, Math.max(mostUsed, size - runtime.freeMemory()));
-      return new Heap(runtime.maxMemory(), isPreTouched ? size : mostUsed);
+      return new Heap(runtime.maxMemory(), size, isPreTouched ? size : mostUsed);
     }
   }
 }

@@ -293,7 +293,7 @@ final class CompileReader implements Runnable {
     askAtBytes = keptBytes + STEP_BYTES;
     if (askAtBytes > setup.budget().allowance(MemoryBudget.Use.SEEDING, keptBytes)) {
       askAtBytes = Long.MAX_VALUE;
-      profiling.leaveOutColdMethods();
+      profiling.workAsUsual();
       plan.leaveOutLukewarm();
       setup
           .log()

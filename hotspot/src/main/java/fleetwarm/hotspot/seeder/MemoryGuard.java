@@ -58,12 +58,13 @@ final class MemoryGuard {
       hasStopped = true;
       standing.runOutOfRoom();
       seeder.close();
-      HeapSizing.reconsider();
+      heap.clearAway();
     }
     // C2 and its reader draw out the pauses, for which G1 would double the heap.
     HeapSizing.fitInto(makesEntries() ? 0 : left);
     if (hasStopped) {
-      CompileSize.inlineLittle(MemoryBudget.isTight(left));
+      CompileSize.inlineLittle(
+          MemoryBudget.isTight(left < SeedingRoom.RESERVE_BYTES ? budget.besideHeap(left) : left));
     }
     dueNs = nowNs + (runsOut || MemoryBudget.isTight(left) ? CLOSE_LOOK_NS : LOOK_NS);
     pauseNs = Math.max(dueNs - nowNs, MemoryBudget.pauseNs(left));

@@ -59,9 +59,13 @@ final class Profiling implements AutoCloseable {
     return bytes;
   }
 
-  /** From now on a method gets its profile as late as under plain {@code java}. */
-  void leaveOutColdMethods() {
+  /**
+   * From now on a method gets its profile as late as under plain {@code java}, and C2's code as
+   * soon. A later compile may meet a full heap.
+   */
+  void workAsUsual() {
     thresholds.profileAsUsual();
+    end();
   }
 
   /** Lets the heir work, which gives the plan its hottest methods, and may end the wait early. */

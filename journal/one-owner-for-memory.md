@@ -1,0 +1,51 @@
+# One owner for memory
+
+**Problem.** A warm Keycloak was killed in a container that left plain `java` a tenth spare. Only a seeder had a guard, and only until its exit began. Nobody had traced where an instance's memory goes.
+
+The figures are MiB of anonymous memory, from single runs of Keycloak 26.4.7 with its own options (G1, `-Xms64m -Xmx512m`) on JDK 25. Each ran in a real control group of version 1, on a machine whose load was 40 to 170, so times say little. The pack had 19,277 entries.
+
+## The account
+
+With native memory tracking, which itself takes 11 to 14. The instances had 2,400 requests on two cores, and the seeder was taken after 20,000 on four.
+
+| Part | Plain `java` | Warm, before | Warm, with the file | A seeder, before |
+| --- | --- | --- | --- | --- |
+| Entries, their claims, names and tables | 1 | **109** | 20, and about 12 now | 22 |
+| The heap, and the collector's tables | 152 and 40 | 188 and 44 | 172 and 41 | **278** and 53 |
+| Metaspace, with profiles | 132 | 126 | 126 | 166 |
+| Code | 54 | 68 | 64 | 99 |
+| The C library's free lists | 36 | 13 | 19 | **189** |
+| In all | 457 | 586 | 473 | 814, and 866 at its end |
+
+- **Entries** were 78 of the 109, and the catalog of claims most of the rest. 18,153 entries were installed, and kept their bytes in case the code was lost.
+- **The heap** had 15 to 19 more of live data, mostly names. But G1 grows by the share of time in its pauses, and a warm instance serves twice as fast. One run went from 177 to 293 in one step, and was killed.
+- **The seeder's free lists** were C2's arenas. It [never trimmed](bugs/trim-holds-up-a-service.md), as it had too many small free blocks. Its heap grew for the same reason as an instance's: its own threads draw out the pauses.
+- Plain `java` goes on to 531 after 24,000 requests, by C2's arenas. Its heap stayed at 121.
+
+## Where entries wait
+
+| Option | Verdict |
+| --- | --- |
+| Drop an entry's bytes at its install | It frees 72 in the end. But all of the pack is there early in the boot, the catalog stays, and 457 lost methods would be fetched one by one. It is now done where there is no disk. |
+| Look at the room, and drop entries when it is short | A service can touch 200 MB between two looks, and a hidden limit is never seen. It is the last resort. |
+| `MADV_FREE` | Not built. It needs no disk, but the kernel would drop our pages before a boot's cached jars, the catalog cannot be made again, and all of it still counts as resident. |
+| A mapped file | Not built. A thread that waits for a page inside `Unsafe` holds up every safepoint, and a full disk is a signal. |
+| **A file without a name, by `pread` and `pwrite`** | Chosen. At a kill, the group had 72 KB of cache left, so the kernel had taken back all of it, dirty pages too. |
+
+**Cost.** 105 MB of disk for Keycloak, a descriptor, and one or two system calls for a block that is read. The kernel counts those writes as the process's, so `savings` subtracts them. If the disk hangs and a page has been dropped, the agent's thread hangs too, and hears no revocation meanwhile.
+
+## What may stay
+
+Code and profiles cannot be given back, and the service may fill its heap at any time. To count all untouched heap as used is safe, but leaves a pod with `MaxRAMPercentage=75` no room at all, and Keycloak's heap alone is larger than its limit. So `MemoryBudget` gives each use the larger of two amounts: half of what is left beside a full heap, and a part of the tenth that a service is taken to leave spare.
+
+Past that amount nothing stops. Each role takes only what plain `java` would take too. An instance waits for a cold method's 200th call, when C1 would give it code and a profile. A seeder goes back to the JVM's own thresholds, and leaves out its sweep.
+
+A seeder cannot measure what plain `java` would have had. It counts two thirds of its profiles and of its entries' code. That factor is fitted by eye to the accounts of Keycloak, shop and catalog.
+
+## What failed
+
+- **The file alone** still got Keycloak killed in 467, by G1's step. `HeapSizing.fitInto` now keeps that step within the room.
+- **A step of 0** did not hold a seeder's heap: G1 still adds a region, and crept from 137 to 295. It also needs a lower `GCTimeRatio`.
+- **Dropping names after each 1,000 installs** tripled the time for checks, to 4.9 s, and had 1,100 entries fetched again. It is now done after 4,000, and only with under 48 left.
+- **Deferring each method once room is tight** kept a tiny service from its one method. The first MiB of code and the heat map's methods now always go in.
+- [The late heap](bugs/stopped-seeder-outgrows-a-late-heap.md) took five steps.
