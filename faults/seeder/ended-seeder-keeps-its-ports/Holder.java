@@ -2,7 +2,10 @@ import java.net.*;
 import java.nio.channels.*;
 import java.nio.file.*;
 
-/** Takes three ports from the first and a lock, in each way of waiting, and exits at its input's end. */
+/**
+ * Takes three ports from the first and a lock, in each way of waiting, and exits at its input's
+ * end.
+ */
 public class Holder {
   static FileLock lock;
 
@@ -13,7 +16,9 @@ public class Holder {
   public static void main(String[] args) throws Exception {
     int port = Integer.parseInt(args[0]);
     InetAddress host = InetAddress.getByName("127.0.0.1");
-    lock = FileChannel.open(Path.of("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE).lock();
+    lock =
+        FileChannel.open(Path.of("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+            .lock();
     ServerSocket blocking = new ServerSocket(port, 9, host);
     Selector selector = Selector.open();
     ServerSocketChannel.open()
