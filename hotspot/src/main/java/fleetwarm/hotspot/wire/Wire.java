@@ -28,8 +28,8 @@ public final class Wire {
 
   /** Before main. Where the VM will make no stubs, it starts the JDK's classes that stand in. */
   public static void startEngines() {
+    openCrypto(); // Here, as the first opening in a booted JDK loads classes of the JDK's.
     if (!hasStubs()) {
-      openCrypto();
       Engines.rehearse();
     }
   }
