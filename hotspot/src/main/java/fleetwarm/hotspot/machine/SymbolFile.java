@@ -10,7 +10,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
  * Writes the code that maps the file with libjvm.so's symbol table, for the agent and for {@code
  * heap.so}. That is the library itself, or else a file in one of the places where debuggers look,
  * with its build id and the checksum in its {@code .gnu_debuglink}. A file that is cut short, or
- * whose table contradicts its sections, counts as none.
+ * whose table contradicts its sections or has two variables in one place, counts as none.
  */
 public abstract class SymbolFile {
   // What the procedure finds: the mapped file, the rows of its table, and their names.
@@ -33,6 +33,10 @@ public abstract class SymbolFile {
   public static final int OWN_MAPPING = 0x800;
 
   private static final int PRIVATE = 2;
+  private static final int FILLED_WITH_ZEROS = 0x8022;
+  private static final int IS_WRITTEN = 1;
+  private static final int UNWINDING = 0x6474E550;
+  private static final int MOST_VARIABLE_BYTES = 64 << 20;
   private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
   private static final int NOTE_HEADER = 16;
   private static final int LONGEST_ID = 64;
@@ -125,6 +129,7 @@ public abstract class SymbolFile {
     p.store(found, ROWS_END, p.add(rows, p.load(section, SECTION_SIZE)));
     p.store(found, NAMES, contentOf(ofNames, file, length, unmap));
     checkRows(p.load(ofNames, SECTION_SIZE), sections, p.load(file, 0x3C, 2), unmap);
+    checkVariables(sections, p.load(file, 0x3C, 2), unmap);
     p.jump(done);
     p.mark(unmap);
     call(p, "munmap", file, length);
@@ -200,6 +205,100 @@ public abstract class SymbolFile {
     p.jumpIf(offset, Test.BELOW, p.load(section, SECTION_SIZE), next);
     p.jump(damaged);
     p.mark(done);
+  }
+
+  /**
+   * The library's own table has no checksum. But its variables fill 97% of their sections, so one
+   * whose address has changed lies on another.
+   */
+  private void checkVariables(Word sections, Word sectionCount, Label damaged) {
+    Label measured = p.label();
+    Label done = p.label();
+    Word low = p.variable(Word.of(-1));
+    Word high = p.variable(Word.ZERO);
+    Word section = p.add(sections, p.shift(sectionCount, 6));
+    Label nextSection = p.here();
+    p.jumpIf(section, Test.EQUAL, sections, measured);
+    p.set(section, p.add(section, -64));
+    p.jumpIfZero(p.and(p.load(section, 8), IS_WRITTEN), nextSection);
+    p.set(low, p.lesser(low, p.load(section, 0x10)));
+    Word sectionEnd = p.add(p.load(section, 0x10), p.load(section, SECTION_SIZE));
+    p.jumpIf(sectionEnd, Test.BELOW, high, nextSection);
+    p.set(high, sectionEnd);
+    p.jump(nextSection);
+
+    p.mark(measured);
+    Word span = p.subtract(high, low);
+    p.jumpIf(span, Test.NOT_BELOW, Word.of(MOST_VARIABLE_BYTES), damaged);
+    // A large block from malloc would change how the C library serves the service's.
+    Word access = Word.of(Native.READ | Native.WRITE);
+    Word taken =
+        call(
+            p, "mmap", Word.ZERO, span, access, Word.of(FILLED_WITH_ZEROS), Word.of(-1), Word.ZERO);
+    p.jumpIf(taken, Test.EQUAL, Word.of(-1), damaged);
+    Word row = p.add(p.load(found, ROWS), -ROW_BYTES);
+    Word end = p.load(found, ROWS_END);
+    Label next = p.here();
+    p.set(row, p.add(row, ROW_BYTES));
+    p.jumpIf(row, Test.EQUAL, end, done);
+    p.jumpIf(p.and(p.load(row, 4, 1), 0xF), Test.UNEQUAL, Word.ONE, next); // STT_OBJECT
+    Word offset = p.subtract(p.load(row, 8), low);
+    p.jumpIf(offset, Test.NOT_BELOW, span, next);
+    Word size = p.lesser(p.load(row, 16), p.subtract(span, offset));
+    p.jumpUnlessZero(call(p, "memchr", p.add(taken, offset), Word.ONE, size), done);
+    call(p, "memset", p.add(taken, offset), Word.ONE, size);
+    p.jump(next);
+    p.mark(done);
+    call(p, "munmap", taken, span);
+    p.jumpIf(row, Test.UNEQUAL, end, damaged);
+  }
+
+  /**
+   * {@code (base, row)} of the loaded library. Gives 0 for a function's row unless the library's
+   * sorted table for unwinding has one of that size at that address.
+   */
+  public static Procedure isSound() {
+    Procedure p = new Procedure();
+    Label yes = p.label();
+    Label no = p.label();
+    Label match = p.label();
+    Word base = p.argument(0);
+    Word row = p.argument(1);
+    p.jumpIf(p.and(p.load(row, 4, 1), 0xF), Test.UNEQUAL, Word.of(2), yes); // STT_FUNC
+    Word segments = p.add(base, p.load(base, 0x20)); // e_phoff
+    Word segment = p.add(segments, p.multiply(p.load(base, 0x38, 2), Word.of(56)));
+    Label nextSegment = p.here();
+    p.jumpIf(segment, Test.EQUAL, segments, no);
+    p.set(segment, p.add(segment, -56));
+    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, Word.of(UNWINDING), nextSegment);
+
+    // Its entries are the distances from its own start to a function, and to that one's record.
+    Word table = p.add(base, p.load(segment, 0x10));
+    Word wanted = p.add(base, p.load(row, 8));
+    Word low = p.variable(Word.ZERO);
+    Word high = p.load(table, 8, 4);
+    Label halve = p.here();
+    p.jumpIf(low, Test.EQUAL, high, no);
+    Word middle = p.shift(p.add(low, high), -1);
+    Word entry = p.add(table, p.shift(middle, 3));
+    Word start = p.add(table, p.withSign(p.load(entry, 12, 4)));
+    p.jumpIf(start, Test.EQUAL, wanted, match);
+    Label above = p.label();
+    p.jumpIf(start, Test.BELOW, wanted, above);
+    p.set(high, middle);
+    p.jump(halve);
+    p.mark(above);
+    p.set(low, p.add(middle, 1));
+    p.jump(halve);
+
+    p.mark(match);
+    Word record = p.add(table, p.withSign(p.load(entry, 16, 4)));
+    p.jumpIf(p.load(record, 12, 4), Test.UNEQUAL, p.load(row, 16), no);
+    p.mark(yes);
+    p.give(Word.ONE);
+    p.mark(no);
+    p.give(Word.ZERO);
+    return p;
   }
 
   /** A note is the sizes of its name and its content, its type, and those two. */

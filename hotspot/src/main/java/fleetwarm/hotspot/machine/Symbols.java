@@ -30,6 +30,7 @@ public final class Symbols {
   private static final long END;
   private static final long NAMES;
   private static final long SEARCH = search();
+  private static final long IS_SOUND = SymbolFile.isSound().finish();
 
   /** For each hash the number of a row, and then for each row that of the next in its chain. */
   private static final long CHAINS;
@@ -103,7 +104,7 @@ public final class Symbols {
     List<Symbol> found = new ArrayList<>();
     for (long row = FIRST; row < END; row += ROW) {
       if ((Raw.u1(row + 4) & 0xF) == FUNCTION) {
-        found.add(symbolAt(row, Raw.text(NAMES + Raw.i4(row))));
+        found.add(uncheckedAt(row, Raw.text(NAMES + Raw.i4(row))));
       }
     }
     return found;
@@ -127,6 +128,14 @@ public final class Symbols {
   }
 
   private static Symbol symbolAt(long row, String name) {
+    if (Native.call(IS_SOUND, Libjvm.BASE, row, 0) == 0) {
+      throw new UnsupportedJvm(
+          "its libjvm.so has a damaged symbol table, at ".concat(name), "Install this JDK again");
+    }
+    return uncheckedAt(row, name);
+  }
+
+  private static Symbol uncheckedAt(long row, String name) {
     return new Symbol(name, Libjvm.BASE + Raw.word(row + 8), Raw.word(row + 16));
   }
 
@@ -152,7 +161,7 @@ public final class Symbols {
   private static UnsupportedJvm whyThereAreNone() {
     String id = Libjvm.buildId();
     return new UnsupportedJvm(
-        "its libjvm.so cannot be read, or has been stripped and has no symbol file with its build id and the checksum in its .gnu_debuglink",
+        "its libjvm.so cannot be read, has a damaged symbol table, or has been stripped and has no symbol file with its build id and the checksum in its .gnu_debuglink",
         "Install this JDK's debug symbols, as libjvm.debuginfo beside it or as "
             + (SymbolFile.BY_BUILD_ID + id.substring(0, 2) + "/" + id.substring(2) + ".debug")
             + ". A library without a build id must keep its own");

@@ -97,6 +97,7 @@ final class JvmSymbols {
   private final int addresses;
   private final int mapFile;
   private final int overwrite;
+  private final int isSound;
 
   JvmSymbols(SharedObject library) {
     this.library = library;
@@ -109,6 +110,7 @@ final class JvmSymbols {
           }
         };
     mapFile = library.addHidden(file.write());
+    isSound = library.addHidden(SymbolFile.isSound());
     Segments segments =
         new Segments() {
           @Override
@@ -152,6 +154,7 @@ final class JvmSymbols {
       }
       Label other = p.label();
       jumpUnlessNamed(p, name, needed.symbol, other);
+      p.jumpIfZero(p.call(library.address(p, isSound), p.load(info, 8), row), other);
       library.store(p, placeOf(needed), p.add(p.load(info, 8), p.load(row, 8)));
       library.store(p, placeOf(needed) + Long.BYTES, p.load(row, 16));
       p.mark(other);
