@@ -23,6 +23,8 @@ public class Main {
 
   public static void premain(String options) {
     note();
+    System.out.println(
+        java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments());
   }
 
   public static void main(String[] a) throws Exception {

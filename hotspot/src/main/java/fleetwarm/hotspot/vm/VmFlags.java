@@ -32,6 +32,9 @@ public final class VmFlags {
 
   private static final int[] HEADS = heads();
 
+  /** For each flag that we may change, where the VM has it. Its row then leads to a copy. */
+  private static final long REAL_ADDRESSES = Raw.allocate(COUNT * Long.BYTES);
+
   private VmFlags() {}
 
   /** The value of a flag that is no text. False is 0. */
@@ -47,14 +50,17 @@ public final class VmFlags {
     return Make.LACKS_FLAGS.isEmpty() || !Make.LACKS_FLAGS.contains(" " + name + " ");
   }
 
+  /** For a flag that we will change. Whoever asks the VM for it still gets the value it has now. */
   public static long addressOf(String name) {
-    return Raw.word(rowOf(name) + ADDRESS);
+    long row = rowOf(name);
+    showAs(row, numberAt(row));
+    return realAddressAt(row);
   }
 
   /** Only for flags that the VM reads anew each time. */
   public static void set(String name, long value) {
     long row = rowOf(name);
-    long address = Raw.word(row + ADDRESS);
+    long address = addressOf(name);
     switch (sizeAt(row)) {
       case 1 -> Raw.UNSAFE.putByteVolatile(null, address, (byte) value);
       case 4 -> Raw.UNSAFE.putIntVolatile(null, address, (int) value);
@@ -68,11 +74,28 @@ public final class VmFlags {
     }
   }
 
-  /** Whoever asks for a flag of 64 bits by its name gets this value. The VM keeps its own. */
+  /** Whoever asks the VM for a flag gets this value, unless it is shown as another already. */
   public static void showAs(String name, long value) {
-    long copy = Raw.allocate(Long.BYTES);
-    Raw.UNSAFE.putLong(copy, value);
-    Raw.UNSAFE.putLongVolatile(null, rowOf(name) + ADDRESS, copy);
+    showAs(rowOf(name), value);
+  }
+
+  private static synchronized void showAs(long row, long value) {
+    if (Raw.word(placeOfRealAddress(row)) == 0) {
+      long copy = Raw.allocate(Long.BYTES);
+      Raw.UNSAFE.putLong(copy, value);
+      Raw.UNSAFE.putLong(placeOfRealAddress(row), Raw.word(row + ADDRESS));
+      Raw.UNSAFE.putLongVolatile(null, row + ADDRESS, copy);
+    }
+  }
+
+  private static long realAddressAt(long row) {
+    long shown = Raw.UNSAFE.getLongVolatile(null, row + ADDRESS);
+    long real = Raw.word(placeOfRealAddress(row));
+    return real != 0 ? real : shown;
+  }
+
+  private static long placeOfRealAddress(long row) {
+    return REAL_ADDRESSES + (row - TABLE) / ROW * Long.BYTES;
   }
 
   /**
@@ -118,7 +141,7 @@ public final class VmFlags {
   }
 
   private static long numberAt(long row) {
-    long address = Raw.word(row + ADDRESS);
+    long address = realAddressAt(row);
     int size = sizeAt(row);
     return size == 1 ? Raw.u1(address) : size == 4 ? Raw.i4(address) : Raw.word(address);
   }
