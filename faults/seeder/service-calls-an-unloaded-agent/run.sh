@@ -34,8 +34,12 @@ void Agent_OnUnload(void *vm) {
   unloaded_us = worked_us();
 }
 
+// A thread may lose its core within a call that began in time, and then reads the clock late, as
+// under plain java. So a late call counts once the thread has gone back to Java and called again.
 void Java_Job_count(void *env, void *type) {
-  if (unloaded_us && worked_us() - unloaded_us > 400) _exit(70);
+  static int was_late;
+  if (was_late) _exit(70);
+  was_late = unloaded_us && worked_us() - unloaded_us > 400;
 }
 END
 compile classes Job.java
