@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  * <p>A tool has every member <em>hold</em> the build, and then has each turn its hold into a
  * <em>vote</em>. A hold ends by itself, or with the process, and then cannot become a vote. So a
  * confirmed member that has neither, after any has voted, shows that the attempt has failed. A vote
- * ends only with that or with the epoch. The clock only says when to end a hold.
+ * ends only with that or with the epoch. The clock only says when to end a hold. Until a vote is
+ * durable no peer hears of it, so it ends as its hold would, and a hung disk holds nobody up.
  *
  * <p>That all have voted must stay true when a disk is lost. So a node takes over the votes of a
  * majority before it is confirmed, and votes count only if each voter knew the others'
@@ -43,8 +44,9 @@ final class Retirements {
    * What only this process knows of a stake.
    *
    * @param ticket rounds since this one began after every member held the build, if it is a vote
+   * @param isFirstVote whether no earlier process of this member can have voted on it
    */
-  private record Terms(long token, long sinceMs, long ticket) {}
+  private record Terms(long token, long sinceMs, long ticket, boolean isFirstVote) {}
 
   private final Self self;
   private final Stakes stakes;
@@ -64,7 +66,7 @@ final class Retirements {
     this.host = host;
     stakes = self.stakes();
     failed = new FailedAttempts(store);
-    stakes.all().forEach(vote -> terms.put(vote.attempt(), new Terms(host.newId(), 0, 0)));
+    stakes.all().forEach(vote -> terms.put(vote.attempt(), new Terms(host.newId(), 0, 0, false)));
   }
 
   /** Those of which no publish may be acknowledged. */
@@ -96,7 +98,7 @@ final class Retirements {
 
   private void begin(Stake stake) {
     if (store.isCurrent(stake.build())) {
-      terms.put(stake.attempt(), new Terms(host.newId(), host.nowMs(), rounds.drawTicket()));
+      terms.put(stake.attempt(), new Terms(host.newId(), host.nowMs(), rounds.drawTicket(), false));
       stakes.put(stake);
     }
   }
@@ -106,7 +108,8 @@ final class Retirements {
     // A tool repeats its vote while it waits, so this also hastens the count.
     long ticket = rounds.drawTicket();
     if (!stake.isVote() && tokens.contains(held.token())) {
-      terms.put(stake.attempt(), new Terms(held.token(), held.sinceMs(), ticket));
+      boolean isConfirmed = self.standing() == Standing.READY;
+      terms.put(stake.attempt(), new Terms(held.token(), held.sinceMs(), ticket, isConfirmed));
       stakes.put(stake.asVote());
     }
   }
@@ -124,7 +127,10 @@ final class Retirements {
       if (stake.isVote() && haveAllVoted(stake)) {
         store.raiseEpoch(stake.next());
       }
-      if (!store.isCurrent(stake.build()) || hasFailed(stake)) {
+      if (store.isCurrent(stake.build()) && hasLapsed(stake)) {
+        stakes.withdraw(stake);
+        end(stake);
+      } else if (!store.isCurrent(stake.build()) || (stake.isVote() && hasFailed(stake))) {
         end(stake);
       }
     }
@@ -181,10 +187,14 @@ final class Retirements {
                             .allMatch(other -> other.equals(peer) || peer.knows(other)));
   }
 
+  private boolean hasLapsed(Stake stake) {
+    Terms its = termsOf(stake.attempt());
+    boolean isUnheard =
+        its.isFirstVote() && self.standing() == Standing.READY && !stakes.isTold(stake);
+    return (!stake.isVote() || isUnheard) && host.nowMs() - its.sinceMs() >= HOLD_MS;
+  }
+
   private boolean hasFailed(Stake stake) {
-    if (!stake.isVote()) {
-      return host.nowMs() - termsOf(stake.attempt()).sinceMs() >= HOLD_MS;
-    }
     // A round has brought the next epoch, if that is why the peer has no stake.
     return rounds
         .since(termsOf(stake.attempt()).ticket())
@@ -195,7 +205,7 @@ final class Retirements {
   }
 
   private Terms termsOf(long attempt) {
-    return terms.getOrDefault(attempt, new Terms(Retiring.NO_TOKEN, 0, 0));
+    return terms.getOrDefault(attempt, new Terms(Retiring.NO_TOKEN, 0, 0, false));
   }
 
   private void end(Stake stake) {

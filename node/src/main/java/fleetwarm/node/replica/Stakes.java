@@ -57,8 +57,18 @@ final class Stakes {
     latest.put(stake.attempt(), stake);
     told.put(stake.attempt(), stake.asHold());
     if (stake.isVote()) {
-      write(() -> told.put(stake.attempt(), stake));
+      write(() -> told.replace(stake.attempt(), stake));
     }
+  }
+
+  /** Whether peers may have heard that this is a vote. */
+  boolean isTold(Stake vote) {
+    return vote.equals(told.get(vote.attempt()));
+  }
+
+  /** Tells of its end at once, though the disk may hang. Its build's epoch must not have ended. */
+  void withdraw(Stake untold) {
+    told.remove(untold.attempt());
   }
 
   /** An epoch that was raised before this shows in the log before the stake is gone. */

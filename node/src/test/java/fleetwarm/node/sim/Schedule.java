@@ -97,6 +97,30 @@ final class Schedule {
         faults.twins);
   }
 
+  /** A member's disk hangs as it is asked for its vote, and faults meet the attempt's end. */
+  long runWithHungDisks() {
+    nodes.forEach(SimNode::start);
+    for (int left = 3; left > 0; left--) {
+      calm();
+      writers.rough = false;
+      SimNode victim = world.anyOf(nodes);
+      long hangMs = world.random.nextLong(4_000, 8_000);
+      writers.retire(() -> victim.disk.hangsUntilMs = world.nowMs() + hangMs, any -> true);
+      if (world.chance(0.5)) {
+        world.after(hangMs + world.skewed(200), () -> faults.strike(victim));
+      }
+      load(4_500);
+      writers.rough = true;
+      storm(4_000, 800);
+    }
+    calm();
+    world.runFor(5_000);
+    awaitRetires();
+    converge();
+    promises.checkDurability();
+    return promises.now().saved();
+  }
+
   private void strikeSoon(SimNode node, double rate) {
     if (world.chance(rate)) {
       world.after(

@@ -36,6 +36,19 @@ class SimulationTest {
   }
 
   @Test
+  void schedules_withDisksThatHangAtAVote_keepEveryPromise() {
+    long schedules = (SCHEDULES + 19) / 20;
+    long saved =
+        LongStream.range(FIRST_SEED, FIRST_SEED + schedules)
+            .parallel()
+            .map(
+                seed ->
+                    replayable(seed, new Schedule(seed, Bug.NONE, line -> {})::runWithHungDisks))
+            .sum();
+    assertThat(saved).isGreaterThan(schedules);
+  }
+
+  @Test
   void changingSchedules_realCode_keepEveryPromise() {
     Consumer<String> trace = CHANGING_SCHEDULES == 1 ? System.out::println : line -> {};
     ChangingSchedule.Totals totals =

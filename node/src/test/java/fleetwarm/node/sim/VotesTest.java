@@ -75,6 +75,17 @@ class VotesTest {
   }
 
   @Test
+  void vote_oneMembersDiskHangs_letsTheOthersSaveAgainAndDropsNothing() {
+    nodes.get(0).disk.hangsUntilMs = world.nowMs() + 3 * SETTLE_MS;
+    send(Step.VOTE, nodes);
+    world.runFor(SETTLE_MS);
+    assertThat(nodes.subList(1, 5)).allMatch(this::acknowledges);
+
+    world.runFor(3 * SETTLE_MS);
+    assertThat(nodes).allMatch(this::acknowledges);
+  }
+
+  @Test
   void votes_countedByACutOffNodeAndAVoterLosesItsDisk_letNobodySaveInTheOldEpoch() {
     List<SimNode> others = nodes.subList(1, 5);
     send(Step.VOTE, others);

@@ -1,0 +1,52 @@
+import re
+import signal
+
+from rig import FAR, Clients, Rig, case, could_not_run, fingerprint
+
+VOTE_BYTES = 118  # Only a retire's last request is longer, as it has the holds' tokens.
+
+
+class Tap:
+    """Strikes before the first vote passes."""
+
+    def __init__(self, reader, faults):
+        self.reader, self.faults, self.exception = reader, faults, reader.exception
+
+    async def read(self, most):
+        data = await self.reader.read(most)
+        length = re.search(rb"content-length: (\d+)", data, re.I)
+        if length and int(length[1]) > VOTE_BYTES and self.faults:
+            self.faults.pop()()
+        return data
+
+
+def saves(r, c, build, faults, strike, mend):
+    assert c("publish", build, "r", 1, 100)
+    faults.append(strike)
+    done = r.admin("retire", fingerprint(build), group=FAR)
+    if faults or done.returncode == 0:
+        could_not_run("the fault did not come between hold and vote:", done.stderr)
+    print(done.stderr.strip())
+    is_saved = bool(c("publish", build, "later", 1, 100, 20_000))
+    print(f"expected: two of three nodes are sound, so they save a publish\ngot:      it is saved: {is_saved}")
+    mend()
+    r.ready(*r.members)
+    assert c("publish", build, "last", 1, 100), "nothing is saved though the member is back"
+    return is_saved
+
+
+def main():
+    r = Rig(3, proxies=True, disks=True)
+    c = Clients(r, "128m")
+    faults = []
+    for slot in r.members:
+        way = r.routes[FAR, slot].up
+        way.pump = lambda reader, writer, pump=way.pump: pump(Tap(reader, faults), writer)
+    print("== control: only the member's disk hangs, so it can tell the others that it has not voted")
+    if not saves(r, c, "shop", faults, lambda: r.disk(2, sync_ms=-1), lambda: r.disk(2)):
+        could_not_run("the control failed")
+    print("== its process is paused")
+    return not saves(r, c, "pay", faults, lambda: r.send(signal.SIGSTOP, 2), lambda: r.send(signal.SIGCONT, 2))
+
+
+case(main)
