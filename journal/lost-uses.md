@@ -43,4 +43,4 @@ A crash now pauses expiry too. `crash-forgets-a-first-use` demanded that an idle
 ## What is left
 
 - A node is stopped cleanly, runs again without reaching any peer, and is set back to that stop. Nothing tells that from a node that was down. That run has served nobody. See [the open bug](bugs/snapshot-hides-a-run-that-no-peer-saw.md).
-- A replacement while all nodes are of 5a990681 leaves no gap, nor does a snapshot of a running node of cd585b2e or earlier.
+- A snapshot of a node that has gone back to cd585b2e leaves no gap. The first upgrade from that release [leaves one](bugs/use-of-a-build-that-the-node-lacks-is-lost.md).

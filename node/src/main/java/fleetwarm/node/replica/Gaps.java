@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Gaps {
   private static final String NOTE = "gap";
 
-  /** It is empty after a clean stop. */
+  /** It is empty after a clean stop. Releases up to cd585b2e did not tell how they stopped. */
   private static final String RUNNING_NOTE = "running";
 
   private final Self self;
@@ -51,8 +51,8 @@ final class Gaps {
     }
     runs = self.identity().runs();
     byte[] running = store.shelf().note(RUNNING_NOTE);
-    if (running != null && running.length > 0 && self.identity().isFormed()) {
-      note("this node was not stopped cleanly, or its disk is a snapshot");
+    if (self.wasFormed() && (running == null || running.length > 0)) {
+      note("this node was not stopped cleanly, or its disk is a snapshot or of cd585b2e");
     }
     store.writeNote(RUNNING_NOTE, new byte[] {1});
   }

@@ -6,11 +6,11 @@ import fleetwarm.node.store.BuildId;
 
 /** When an instance last used a build, by the wall clock of the node that served it. */
 public record LastUse(BuildId build, long atEpochMs) {
-  static LastUse read(ByteReader in) {
+  public static LastUse read(ByteReader in) {
     return new LastUse(BuildId.read(in), in.unsigned());
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     build.write(out);
     out.unsigned(atEpochMs);
   }

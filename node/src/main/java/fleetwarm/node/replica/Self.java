@@ -143,6 +143,11 @@ final class Self {
     return stakes;
   }
 
+  /** Whether it had a cluster before this start. */
+  boolean wasFormed() {
+    return wasFormed;
+  }
+
   /** Whether its folder had a store before, so that being blank is no sign of a new cluster. */
   boolean wasDamaged() {
     return wasDamaged;

@@ -46,11 +46,13 @@ final class Usage implements Uses {
   /** It has builds that this node has yet to pull, too. */
   private final Map<BuildId, Known> anywhere = new HashMap<>();
 
+  private final StrayUses strays;
   private long version = 1;
 
   Usage(ServingContext context, InstantSource wallClock) {
     this.context = context;
     this.wallClock = wallClock;
+    strays = new StrayUses(context.shelf());
     context.shelf().builds().stream().filter(build -> build.bytes() > 0).forEach(this::of);
   }
 
@@ -66,13 +68,14 @@ final class Usage implements Uses {
     if (knownMs(build.id()) > use.atMs) {
       anywhere.remove(build.id()); // The clock has been set back.
     }
-    // Anybody can ask for any fingerprint. If the build fills, the next saving tells of this use.
-    if (build.bytes() > 0) {
-      learn(build.id(), use.atMs);
-      // A crash must not leave a build idle that has come into use.
-      if (isFirst || use.atMs - beforeMs >= SAVE_INTERVAL_MS) {
-        save(build, use);
-      }
+    if (build.bytes() == 0) {
+      strays.add(new LastUse(build.id(), use.atMs));
+      return;
+    }
+    learn(build.id(), use.atMs);
+    // A crash must not leave a build idle that has come into use.
+    if (isFirst || use.atMs - beforeMs >= SAVE_INTERVAL_MS) {
+      save(build, use);
     }
   }
 
@@ -123,6 +126,7 @@ final class Usage implements Uses {
     if (!use.cohorts.isEmpty()) {
       learn(build.id(), use.atMs);
     }
+    learn(build.id(), Math.min(strays.atMs(build.id()), wallClock.millis()));
     return knownMs(build.id());
   }
 
@@ -146,6 +150,7 @@ final class Usage implements Uses {
                 context.shelf().build(build.fingerprint()).bytes() == 0
                     || context.isRetired(build));
     anywhere.keySet().removeIf(context::isRetired);
+    strays.save(context);
     for (Holding build : context.shelf().builds()) {
       if (build.bytes() > 0) {
         save(build, of(build));
