@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Hands out the places of each service's last releases. Builds compete only if they say that they
@@ -24,6 +25,8 @@ final class Lineages {
       return !stem.isEmpty() || isToldByKey(owner, program);
     }
   }
+
+  private static final Pattern LIKE_A_VERSION = Pattern.compile("[-_:@ ]v?\\d[^/]*$");
 
   private final boolean isOneService;
   private final long lastGapEpochMs;
@@ -58,7 +61,8 @@ final class Lineages {
         builds.stream()
             .filter(
                 build ->
-                    build.entries() > 0 && !lineagesOf(build).stream().allMatch(Lineage::isKnown))
+                    build.entries() > 0
+                        && lineagesOf(build).stream().anyMatch(each -> isAlone(build, each)))
             .filter(build -> !OldAotCaches.include(build))
             .count();
     if (unknown > 0) {
@@ -68,6 +72,13 @@ final class Lineages {
               + " launcher starts needs such a name.%n",
           unknown, more);
     }
+  }
+
+  /** A version of a form that is not known stays in the stem, so no later release has that stem. */
+  private static boolean isAlone(Build build, Lineage lineage) {
+    return !lineage.isKnown()
+        || (build.notes().names().contains(lineage.stem())
+            && LIKE_A_VERSION.matcher(lineage.stem()).find());
   }
 
   /** The empty string stands for a main class that is not known. */
@@ -137,20 +148,15 @@ final class Lineages {
         .anyMatch(
             holder ->
                 release.isThatOf(Release.of(holder))
-                    || haveOneVersion(build.notes(), holder.notes()));
+                    || mayHaveOneVersion(build.notes(), holder.notes()));
   }
 
-  /**
-   * Neither are two codes with one version, as for two kinds of machine. A name with no version,
-   * such as a branch's, is given to one release after another.
-   */
-  private static boolean haveOneVersion(BuildNotes one, BuildNotes other) {
-    boolean isCodeKnown = !one.code().isEmpty() && !other.code().isEmpty();
-    return one.names().stream()
-        .filter(other.names()::contains)
-        .anyMatch(
-            name ->
-                BuildName.hasVersion(name)
-                    || (!isCodeKnown && name.chars().anyMatch(Character::isDigit)));
+  /** Where a code is not known, a name with a number is not given to one release after another. */
+  private static boolean mayHaveOneVersion(BuildNotes one, BuildNotes other) {
+    return (one.code().isEmpty() || other.code().isEmpty())
+        && one.names().stream()
+            .filter(other.names()::contains)
+            .anyMatch(
+                name -> BuildName.hasVersion(name) || name.chars().anyMatch(Character::isDigit));
   }
 }

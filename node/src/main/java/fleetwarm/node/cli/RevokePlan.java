@@ -6,7 +6,6 @@ import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
-import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Scope;
 import java.io.IOException;
 import java.util.List;
@@ -22,12 +21,7 @@ record RevokePlan(String wanted, List<Build> builds) {
   static RevokePlan of(Survey survey, String wanted) throws IOException {
     NodeStatus.checkOneService(survey.named(wanted), wanted);
     List<Build> builds = survey.meant(wanted);
-    long programs =
-        builds.stream()
-            .map(build -> build.notes().textOf(Note.Kind.PROGRAM))
-            .filter(main -> !main.isEmpty())
-            .distinct()
-            .count();
+    long programs = builds.stream().flatMap(build -> programsOf(build).limit(1)).distinct().count();
     if (programs > 1 || !builds.stream().allMatch(build -> tellsItsProgram(wanted, build))) {
       Survey.checkOneRelease(builds, wanted);
     }
@@ -38,7 +32,12 @@ record RevokePlan(String wanted, List<Build> builds) {
     return build.notes().names().contains(name)
         && (BuildName.namesAService(name)
             || (!Scope.ownerOf(build.fingerprint()).isEmpty()
-                && build.notes().programs().stream().noneMatch(Launchers::include)));
+                && (build.entries() == 0 || programsOf(build).findAny().isPresent())
+                && programsOf(build).noneMatch(Launchers::include)));
+  }
+
+  private static Stream<String> programsOf(Build build) {
+    return build.notes().programs().stream().filter(main -> !main.isEmpty());
   }
 
   /** They stand for all builds of the releases, also for later ones. */
@@ -84,7 +83,7 @@ record RevokePlan(String wanted, List<Build> builds) {
    */
   void checkLaterBuilds() throws IOException {
     for (Build build : telling()) {
-      boolean isARelease = build.entries() > 0 && build.notes().textOf(Note.Kind.PROGRAM).isEmpty();
+      boolean isARelease = build.entries() > 0 && programsOf(build).findAny().isEmpty();
       if (isNamed(build) && keysMeantIn(build).isEmpty() && !isARelease) {
         throw new IOException(
             "the revocation is saved, but neither its code nor its name tells the release of %s, so it covers no later builds; revoke those as they come"

@@ -28,8 +28,10 @@ final class Forebears {
 
   private final Shelf shelf;
   private final BuildRecords records;
+  private final Revocations revocations;
 
-  Forebears(Shelf shelf, BuildRecords records) {
+  Forebears(Shelf shelf, BuildRecords records, Revocations revocations) {
+    this.revocations = revocations;
     this.shelf = shelf;
     this.records = records;
   }
@@ -50,6 +52,7 @@ final class Forebears {
     return records.kinOf(heir.fingerprint(), heir.program()).stream()
         .filter(build -> isOfItsService(build, heir))
         .flatMap(this::candidatesIn)
+        .filter(one -> !revocations.has(one.build))
         .max(
             Comparator.comparing((Candidate one) -> one.profiles.cohort().equals(heir.cohort()))
                 .thenComparing(one -> one.build.equals(heir.fingerprint()))
@@ -64,11 +67,8 @@ final class Forebears {
     String owner = Scope.ownerOf(heir.fingerprint());
     BuildNotes notes = build.notes();
     List<String> names = notes.names().isEmpty() ? List.of("") : notes.names();
-    return !notes.revoked()
-        && (!owner.isEmpty()
-            || names.stream()
-                .map(BuildName::stemOf)
-                .anyMatch(BuildName.stemOf(heir.name())::equals));
+    return !owner.isEmpty()
+        || names.stream().map(BuildName::stemOf).anyMatch(BuildName.stemOf(heir.name())::equals);
   }
 
   private Stream<Candidate> candidatesIn(BuildRecord build) {

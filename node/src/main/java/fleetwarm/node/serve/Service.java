@@ -108,7 +108,7 @@ public final class Service {
     pins = new Pins(context, records, readings);
     repairs = new Repairs(context, measurements, wallClock);
     elections = new Elections(context, revocations, readings, records, repairs);
-    forebears = new Forebears(context.shelf(), records);
+    forebears = new Forebears(context.shelf(), records, revocations);
     stocker = new PackStocker(context, usage, revocations, channels.tallies);
     warmUp = new WarmUp(context, usage, channels);
     context.replica().withReplica(replica -> replica.share(usage, channels.lag, wallClock));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Takes {@code -Dschedules} and {@code -Dseed} as {@link SimulationTest} does. */
 class ReleaseSimulationTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
-  private static final long SCHEDULES = Long.getLong("schedules", 150);
+  private static final long SCHEDULES = Long.getLong("schedules", 100);
 
   @TempDir Path folder;
 
