@@ -1,15 +1,13 @@
-# After "revoke NAME", a later build of that release is served for good if its first code reached only a node that was cut off (open)
+# A node that was cut off brought a revoked release back
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** O46 and O44. After `revoke NAME`, the nodes revoke each later build of that release with its first code.
+**Showed as.** A later build's first code reached only a node that lacked the revocation. Once the partition healed, all nodes served it.
 
-**Severity:** wrong answer. A revoked release's code is served, and stays unrevoked for good.
+**Cause.** A release's revocation was applied only as a publish came in, and not to what was pulled.
 
-**Trigger:** One of three nodes is cut off while `revoke NAME` exits with 0. Beside that node, a seeder of the release runs with another collector, and ends. The partition heals.
+**Fix.** A node looks up the release's revocation before each answer with code or profiles, and in each status. It stores a revocation as soon as it reads its name in a peer's log, so a read that has waited for a majority knows of it. See [the design](../a-release-defined-once.md).
 
-**Cause:** Only `Replica.publish` calls `RevokedReleases.applyTo`. The cut-off node lacks the stand-in and stores the code with its traits, though that is never saved. `Puller.putEntries` then copies both to the others with no such look. Nothing looks again when the stand-in arrives, and later publishers see the traits and do not send them.
+**Test.** `faults/cluster/cut-off-node-brings-a-revoked-release-back`, which failed before the fix, and `ReleaseSimulationTest`.
 
-**Seen:** 3 of 3, with 60 to 81 methods installed. Control 0 of 3. A seeder that outlived the partition was revoked.
-
-**Test.** `faults/cluster/cut-off-node-brings-a-revoked-release-back`, an expected failure.
+**Cost.** A node reads a build's names and traits again after each change of that build.

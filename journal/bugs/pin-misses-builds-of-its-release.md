@@ -1,15 +1,13 @@
-# A pin holds no other build of its release if the instances have no --name or still run cd585b2e, so "retire --unused-for" drops those (open)
+# A pin missed the other builds of a release with no name
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** O47 and O11. A pin holds all builds of its release, also later ones. Builds with the same code and name are one release.
+**Showed as.** `pin` exited with 0, the release got a build for another heap, and `retire --unused-for` dropped that. The release had no name, or its instances ran cd585b2e.
 
-**Severity:** loss.
+**Cause.** Pins were shared only among builds whose traits held a name. Expiry and `pin NAME` had other rules.
 
-**Trigger:** Upgraded nodes and tools. A release has no `--name`, as in the README, or has one while its instances still run cd585b2e. `pin` exits with 0. The release gets a second build, for another heap. `retire --unused-for` drops that one; `expire` chooses in the same way.
+**Fix.** `Release` alone says which builds belong together. It takes the name from the build's notes where the traits lack it, and code with no name is a release too. See [the design](../a-release-defined-once.md).
 
-**Cause:** `Releases.idOf` falls back to the fingerprint unless `Traits.isNamed`, so `withPinsShared` finds no twin. `Lineages.areOneRelease` and `Releases.areOne` do count such builds as one release.
+**Test.** `faults/cluster/pin-misses-builds-of-its-release`, which failed before the fix, and `ReleaseSimulationTest`.
 
-**Seen:** both forms 3 of 3. Control, a named release of this agent: 0 of 3.
-
-**Test.** `faults/cluster/pin-misses-builds-of-its-release`, an expected failure.
+**Cost.** A pin now keeps more: every build of the same unnamed code.

@@ -1,15 +1,13 @@
-# Releases with different code under one name such as shop-1.5.0-SNAPSHOT never expire, and "expire" exits with 0 (open)
+# Rebuilds under one version never expired
 
 **Found by** a model tester, at 642e7c48.
 
-**Promise:** O31 and O28. `expire` follows its policy, and only builds with the same code and name are one release.
+**Showed as.** Three codes named `shop-1.5.0-SNAPSHOT` all stayed, with no warning.
 
-**Severity:** false success. Each rebuild stays, until the service's quota is full and its new releases start cold.
+**Cause.** Expiry had a rule of its own, by which one version made one release whatever the code.
 
-**Trigger:** One name that ends in a version is given to one code after another: `shop-1.5.0-SNAPSHOT`, or by reading an image's floating tag such as `shop:1`, which the chart makes the name. While the latest of them has a place, `expire` and `retire --keep-last` take none of the earlier ones, and warn of nothing.
+**Fix.** It goes by `Release`. The name counts alone only where a code is not known.
 
-**Cause:** `Lineages.areOneRelease` calls builds twins if they share a name with `BuildName.hasVersion`, even where both codes are known and differ. All twins share one place. `retire NAME` and `pin` take the same builds for different releases.
+**Test.** `faults/cluster/rebuilt-snapshot-never-expires`, which failed before the fix.
 
-**Seen:** 3 of 3. Control, the same three codes under a name with no version: 0 of 3.
-
-**Test.** `faults/cluster/rebuilt-snapshot-never-expires`, an expected failure.
+**Cost.** Two codes that are deployed side by side under one name now take two places of `keep-last`.

@@ -1,15 +1,13 @@
-# While instances still run cd585b2e, as after the first step of the upgrade, "revoke NAME" exits with 0 and covers no later build of that release (open)
+# Revoking a name missed the later builds of cd585b2e's agents and of the small runtime
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** O46 with O51. `revoke NAME` covers the same code when it later starts under that name with another JVM.
+**Showed as.** `revoke NAME` exited with 0, and the release shared code again with another heap.
 
-**Severity:** false success. The revoked release shares code again.
+**Cause.** Only traits with a name made a release. The earlier agent tells no name there, and the small runtime told no code either.
 
-**Trigger:** All nodes and the tool are upgraded, and the instances still run cd585b2e, as after the changelog's first step. `revoke NAME` exits with 0 and warns of nothing. The release then starts with another heap.
+**Fix.** `Release` takes the name from the build's notes. The small runtime now tells its code and name. If nothing tells the release, `revoke` says so and exits with 1. An agent of cd585b2e sends its traits about a second after its first code, so that code is served until then.
 
-**Cause:** `RevokeCommand.standInsFor` makes a stand-in only if `Traits.isNamed`, which needs the trait `--name`. Agents of cd585b2e send none, so it silently makes none, and `RevokedReleases.isRevoked` could match none.
+**Test.** `faults/cluster/revoke-by-name-misses-later-builds-of-an-earlier-agent`, which failed before the fix, and `ReleaseSimulationTest`.
 
-**Seen:** 3 of 3, with over 100 methods installed. Control, with this release's agent: 0 of 3. The small runtime sends no such trait either: once, by hand, its release was seeded again on JDK 21.
-
-**Test.** `faults/cluster/revoke-by-name-misses-later-builds-of-an-earlier-agent`, an expected failure.
+**Cost.** The small runtime's fingerprints change, as they do with each release of it.

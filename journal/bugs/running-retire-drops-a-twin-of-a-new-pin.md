@@ -1,15 +1,13 @@
-# A "retire --unused-for" or "expire" that is under way drops the other builds of a release, though its pin by a fingerprint has succeeded meanwhile (open)
+# A running retire dropped the twin of a build that had just been pinned
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** O11 and O47. Of an overlapping `pin` and `retire` at most one succeeds, and a pin holds all builds of its release.
+**Showed as.** `pin FINGERPRINT` and an overlapping `retire --unused-for` both exited with 0, and the release's other build was gone.
 
-**Severity:** loss.
+**Cause.** A shared pin existed only in the retiring tool's first survey.
 
-**Trigger:** A release has two builds. While `retire --unused-for` works through its list, `pin FINGERPRINT` names one of them, as it must if the name was used again. Both commands exit with 0, and the other build is dropped. The case holds `retire` up by a full pipe; a long list does the same. `expire` shares that code.
+**Fix.** `pin` stores its pin in each build of the release that it sees. For later builds, a node tells every retire of a twin's pin, and takes no pin while it holds a twin. That also stops the tools of earlier releases. See [the design](../a-release-defined-once.md).
 
-**Cause:** A shared pin exists only in the tool's first survey (`Releases.withPinsShared`). `PinCommand.call` stores it in the named build alone, and `RetireAttempt.goOn` and `Culling.objection` look only at the build's own notes.
+**Test.** `faults/cluster/running-retire-drops-a-twin-of-a-new-pin`, which failed before the fix, `PipelineTest` and `ReleaseSimulationTest`.
 
-**Seen:** 3 of 3. Control, with the pin first: 0 of 3.
-
-**Test.** `faults/cluster/running-retire-drops-a-twin-of-a-new-pin`, an expected failure.
+**Cost.** A pin waits for one round of pulls, and takes two publishes for each build. A retire's first two steps each look through the owner's builds.

@@ -1,15 +1,13 @@
-# All unzipped Spring Boot services count as one program, so "revoke NAME" takes another service for good, and a worker gets its server expired (open)
+# All unzipped Spring Boot services were one program
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** O28 and O29: a worker does not displace its server. `revoke --help`: a name means one program's builds.
+**Showed as.** `expire` dropped a server's only build after its worker's release, and `revoke` took two services of one name.
 
-**Severity:** loss, and a final revocation of the wrong service.
+**Cause.** The agent read `Start-Class` only with `-jar`, and the tools took any main class for a program's.
 
-**Trigger:** Spring Boot runs unzipped, with `JarLauncher` as the main class, a layout that the manual supports. (a) Two services with the fleet key have one name, such as `v42`. `revoke` takes both and exits with 0, where `pin` refuses. (b) A server and a worker share a service's key. `expire` drops the server's only build.
+**Fix.** The agent reads the unzipped manifest too. The tools know the launchers of 19 frameworks and languages, and put their builds together only by a name that tells the service, even under one key. That covers Quarkus, Tomcat and the builds of earlier agents. A launcher that is not on the list still counts as a program.
 
-**Cause:** `Launch.mainClass` reads `Start-Class` only for `-jar`, so all such services are one program. `RevokeCommand.buildsIn` and `Lineages.lineagesOf` trust that. By reading, Quarkus and Tomcat always have one main class too.
+**Test.** `faults/cluster/unzipped-boot-services-count-as-one-program`, which failed before the fix, `FingerprintTest`, `LineagesTest` and `ReleaseSimulationTest`.
 
-**Seen:** both 3 of 3. Control, the same applications with `-jar`: 0 of 3.
-
-**Test.** `faults/cluster/unzipped-boot-services-count-as-one-program`, an expected failure.
+**Cost.** Such builds with no name, or a bare version, never expire, and `expire` warns of them. An unzipped service's first seeder after the upgrade inherits no profiles.

@@ -1,15 +1,13 @@
-# A name that 160ad050 has revoked for every later build shares code again once the nodes are upgraded (open)
+# An upgrade ended 160ad050's revocation of a name
 
 **Found by** a model tester, at 642e7c48.
 
-**Promise:** O44, O46 and O50. A revocation is final, and keeps its meaning through an upgrade. At 160ad050, `revoke NAME` of a build with no code yet revokes every later build of that name.
+**Showed as.** 160ad050 had revoked every later build of a name that had no code yet. Upgraded nodes served those builds.
 
-**Severity:** false success. A revoked release shares code again, and nothing says so.
+**Cause.** [An earlier fix](a-name-stood-for-unknown-code.md) deleted the stand-in for a name alone, and with it the reading of those that were stored.
 
-**Trigger:** A seeder has given its name and saved no code. 160ad050's `revoke NAME` exits with 0 and prints "revoked every later build named". The nodes are upgraded, and the release is then seeded with another heap.
+**Fix.** The nodes read it again. `revoke` also writes it again, but only for a name with a version that tells its service, which is not given to one release after another.
 
-**Cause:** That `revoke` stored a stand-in for `Traits.releaseNamed(name)`. Since f7de2ce2, `RevokedReleases.isRevoked` looks up only the stand-in of the code and the name together, so the stored one is never read. The changelog has no step for it.
+**Test.** `faults/cluster/upgrade-ends-a-revocation-by-name`, which failed before the fix, and `PipelineTest`.
 
-**Seen:** 3 of 3, with over 80 methods installed. Control, with a restart on 160ad050 in place of the upgrade: 0 of 3.
-
-**Test.** `faults/cluster/upgrade-ends-a-revocation-by-name`, an expected failure.
+**Cost.** None.
