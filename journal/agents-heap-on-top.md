@@ -36,7 +36,7 @@ They now get the next encoding. Running them as plain `java` would make every se
 
 **What remains.**
 - The service can use what the agent leaves of the 8 MB, so a program that fills its heap gets a little further than under plain `java`, and the process can be that much larger.
-- Logs, `jcmd GC.heap_info`, Flight Recorder and G1's derived `MaxNewSize` show the real heap. So does `Runtime` in the `premain` of an agent that comes before ours.
+- Logs, `jcmd GC.heap_info`, Flight Recorder and G1's derived `MaxNewSize` show the real heap.
 - Nothing is added at the end of compressed references, just under 32 GB. The agent then stops, but keeps the classes that it has loaded by then. Nothing is added either if the agent is injected without the library.
 - The amount is fixed. Nothing stops the agent from taking more, though we have never measured that.
 

@@ -1,13 +1,17 @@
-# On JDK 21, a service whose archive has classes compiled for Java 5 crashes in the VM once a node has answered. Run it with that JDK (open)
+# An archived class of an old version crashed the service on JDK 21
 
 **Found by** a model tester, at 160ad050.
 
-**Promises:** B1, B9, J1, J54, J57. **Severity:** crash (SIGSEGV), on JDK 21 only.
+**Showed as.** With `-XX:SharedArchiveFile` and a library compiled for Java 5, the JVM crashed in 8 of 8 starts once a node had answered. Stock Groovy 4.0.28 crashed so in its boot.
 
-**Trigger.** `-XX:SharedArchiveFile`, as docs/aot.md advises for JDK 21, and a library with class files older than version 50. A superclass is loaded but not linked before a node answers, and its subclass afterwards. No shared code is needed. Stock Groovy 4.0.28 crashes so in its boot, as a seeder too.
+**Cause.** Each of our discards raised `JvmtiExport::_redefinition_count`, to outdate our views and to fail the compiles under way. `InstanceKlass::restore_unshareable_info` reads that count too. It then rebuilds each archived class's vtable from its superclass's, which is still empty for an old class.
 
-**Cause.** `install/Reliances.discarder` raises `JvmtiExport::_redefinition_count`, and `CompiledStores.watch` runs it in every JVM that reaches a node. From then on `InstanceKlass::restore_unshareable_info` rebuilds each archived class's vtable from its superclass's. That is still empty for an old class. JDK 25 passes. Plain `java` never gets there unless an agent redefines a class.
+**Fix.** The JVM's count is only read. Discards have their own, and our views go by the sum. `install/OvertakenCompiles` hooks a compile's last check, and fails each thread's first compile after a discard if that was asked for before it.
 
-**Seen:** 8 of 8 starts crashed, and Groovy 2 of 2. Controls with no cache or no archive: 0 of 8.
+To raise the count for a moment would leave a race with class loading. To wait for the compiles under way would delay the first install by as long as C2 takes.
 
-**Test.** `faults/agent/archived-old-class-crashes-the-service`, an expected failure.
+**A mistake on the way.** The hook first read the compile's number from the wrong argument, so it failed the first compile of every new compiler thread. A seeder then lacked a hot method in 13 of 40 runs at a low priority on 20 crowded cores, and in none of 24 on three cores. With the right argument it lacked none in 16 crowded runs, and two compiles in each run were failed.
+
+**Cost.** One more hook.
+
+**Test.** `faults/agent/archived-old-class-crashes-the-service`, on JDK 21. We did not run Groovy again.

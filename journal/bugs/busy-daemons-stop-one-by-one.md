@@ -26,3 +26,16 @@ That case once failed before its program had begun to exit: a daemon's line came
 Our first cure counted only turns that end after the exit has begun. A second model found that as strict for this bug, but said that it could still fail falsely: the flag was read at the end of a daemon's 50 ms, so an earlier stall still counted. Its unproven suspect for the stall was `Leftovers.giveBack`.
 
 So the daemon now asks the VM whether the others are suspended, and the flag is gone. A stall can no longer pass for a stop. The case fails on cd585b2e in three runs of three. It would miss an exit that stopped threads by other means than suspension.
+
+## The stall before the exit
+
+We ran the old test of turns with no exit, and had it report what the standing threads waited for.
+
+| A daemon's turn | Stalls of over 30 daemons, in a seeder | Under plain `java` |
+| --- | --- | --- |
+| 50 ms, as in the case | 0 in 23 runs | 0 in 21 |
+| 15 ms | 5 in 30 runs | 1 in 30 |
+
+In four of the seeder's five, the threads that still stood waited at one address in `libjvm.so`, which is HotSpot's `MethodCompileQueue_lock`. In the fifth they waited at one other lock, which we did not name. A thread takes that lock to ask for a compile. If its holder loses the one core to 120 busy threads, all that ask meanwhile queue up, and each hand-over waits for a turn. Plain `java`'s one stall was over before we could look. A seeder asks for more compiles, so we infer that it meets this more often. We did not find who held the lock.
+
+So the suspect, `malloc_trim`, was wrong for these stalls, and so was a jump of the clock: the largest was 11 ms. The queue ends by itself, and nothing was changed. That the one failure had this cause is inferred, as it did not repeat with turns of 50 ms.

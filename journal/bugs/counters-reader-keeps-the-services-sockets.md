@@ -1,13 +1,13 @@
-# The JVM that reads --counter inherits sockets that the service opens at that moment, so closing them does not close them (open)
+# Our child process kept sockets that the service had closed
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** J1, B1. **Severity:** wrong answer.
+**Showed as.** With `--counter`, a closed port could not be bound again, and a caller got the end of its answer late.
 
-**Trigger.** A measured instance (100 or more, or `--controls`) has `--counter`, and holds 800 quiet sockets while it opens and closes others. A socket that it closes stays open in the counter's JVM until that ends. So a closed port cannot be bound again (`BindException`), and a caller gets the end of its answer late. Here the counter's page takes 1 s; it may take 10.
+**Cause.** `wire/Child` listed `/proc/self/fd`, and had `posix_spawn` close those numbers. Whatever the service opened in between was inherited, as the JDK's sockets lack close-on-exec.
 
-**Cause.** The constructor of `hotspot/wire/Child` lists `/proc/self/fd`, adds a close for each number, and then calls `posix_spawn`. Whatever opens in between is inherited, as the JDK's sockets lack close-on-exec. `WorkCount.requests` does so for every report. `Witness` starts `--while` and `--requests` the same way (not run).
+**Fix.** The counter is now read with no child. `--while` and a seeder's teller still start one, so `wire/Spawn` uses `vfork`, and the new process lists and closes what it has. `posix_spawn_file_actions_addclosefrom_np` would be one call, but needs glibc 2.34. To close every number up to the limit takes a million calls in a usual container.
 
-**Seen** in 2 of 2 (JDK 25 and 21), control 0 of 2. Without the quiet sockets, 0 of 1.
+**What remains.** The child holds the descriptors from the `vfork` until it has closed them, as one of `ProcessBuilder` does. With no `/proc`, no child starts, where it used to inherit everything.
 
-**Test.** `faults/agent/counters-reader-keeps-the-services-sockets`, an expected failure.
+**Tests.** `ChildTest` starts 50 children while a thread opens files. Before the fix, one of them inherited 20. `faults/agent/counters-reader-keeps-the-services-sockets` passes too. It starts no child any more, takes two minutes and judges by the clock, so it runs only by hand.

@@ -1,11 +1,13 @@
-# Once a node has answered, the JDK's jhsdb cannot attach to an instance, so nobody can get the threads or the heap of one that hangs (open)
+# jhsdb could not read an instance
 
 **Found by** a model tester, at 160ad050.
 
-No promise names it; docs/guarantees.md, "What a service can notice of the agent", omits it. Severity: an operator's tool crashes. `jhsdb jstack --pid`, the JDK's tool for a JVM that no longer answers `jcmd`, throws `UnalignedAddressException` (JDK 25) or `UnmappedAddressException` (JDK 21) on any instance that a node has answered. The service runs on.
+**Showed as.** Once a node had answered, `jhsdb jstack --pid` threw on JDK 25 and 21.
 
-Cause: `machine/SymbolFile` maps all of `libjvm.so` a second time, from offset 0, and keeps that mapping. It lies below the loaded library in `/proc/PID/maps`, so `jhsdb` evidently takes it for the library's base. With the cache away the mapping is absent, and `jhsdb` works.
+**Cause.** We keep `libjvm.so` mapped a second time, for its symbol table. That mapping lay below the library, and `jhsdb` takes a file's lowest mapping for its start.
 
-It showed in 4 of 4 tries (three on JDK 25, one on 21); control 0 of 1, plain `java` 0 of 3.
+**Fix.** `machine/Symbols` keeps only the part from the table on, and moves it above the library. A copy would take 5 MB that the kernel cannot take back. To map the file for each lookup would fail once the JDK is replaced on disk.
 
-**Test.** `faults/agent/jhsdb-cannot-read-an-instance`, an expected failure.
+**Cost.** None. The lower mapping still exists for the milliseconds in which the table is checked.
+
+**Test.** `faults/agent/jhsdb-cannot-read-an-instance`. conda-forge's `jhsdb` of JDK 21 cannot read the threads of plain `java` either, so there the case asks for the flags.

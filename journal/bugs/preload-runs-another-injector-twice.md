@@ -1,13 +1,13 @@
-# With libfleetwarm.so in LD_PRELOAD, what another preloaded library has done to the environment reaches its second start (open)
+# Another preloaded library acted twice, or not at all
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** L12, L14, J1. **Severity:** wrong answer.
+**Showed as.** Behind `libfleetwarm.so` in `LD_PRELOAD`, an injector's agent started twice. A library that takes itself out of that variable was missing from the service.
 
-**Trigger.** Another library stands behind `libfleetwarm.so` in `LD_PRELOAD`, as when a later injector appends its own, and its constructor changes the environment. One that adds `-javaagent` to `JAVA_TOOL_OPTIONS` then does so twice, and that agent starts twice. One that takes itself out of `LD_PRELOAD`, to spare child processes, is missing from the service itself. Both libraries are small mocks.
+**Cause.** The later library's constructor ran first. We passed its changed environment on to the launcher, and it ran again in the second `java`.
 
-**Cause.** The later library's constructor runs first. `become` in `launcher/src/main/c/preload/preload.c` then calls `execv` with the changed `environ`, and not with the one that the process started with. The constructor runs again in the second `java`.
+**Fix.** Our library is linked with `-z initfirst`, so under glibc no other constructor runs before the hand-over, whatever it would change. musl ignores that mark, and glibc grants it to one library only. So the library also passes on `/proc/self/environ`, which is what the process was started with.
 
-**Seen** in 3 of 3 (JDK 25 and 21). The controls, with the other order, 0 of 3.
+**Cost.** One more file of `/proc` is read.
 
-**Test.** `faults/launcher/preload-runs-another-injector-twice`, an expected failure.
+**Test.** `faults/launcher/preload-runs-another-injector-twice`. It ran with both changes together, under glibc.

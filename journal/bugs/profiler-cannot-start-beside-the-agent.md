@@ -1,13 +1,15 @@
-# Once a node has answered, async-profiler 3.0 cannot start in an instance, so a service that starts it gets an exception (open)
+# async-profiler 3.0 could not start beside the agent
 
 **Found by** a model tester, at 160ad050.
 
-B1, J1; wrong answer. A service that starts async-profiler 3.0 through its API gets `IllegalStateException: Could not set dlopen hook. Unsupported JVM?`. Plain `java` profiles, and so does an instance whose cache is away, so the output depends on the cache. Attaching 2.9 or 3.0 to a running instance fails likewise. Version 4.x works, and so does `-agentpath` at the start.
+**Showed as.** Once a node had answered, a service that started the profiler got `Could not set dlopen hook`.
 
-Trigger: a node has answered, and the profiler is loaded after that. No shared code is needed.
+**Cause.** Linux keeps a private page that has once been writable as a mapping of its own. Our hooks left the text of `libjvm.so` in over 40 pieces, and the profiler takes one piece for the library. The C library's table of symbols was in pieces too, and pages of the JVM's vtables stayed writable.
 
-Cause, from `/proc/PID/maps`: each page that `machine/Detours` patches becomes a mapping of its own, so the text of `libjvm.so` is in over 40 pieces. With the cache away, the first piece still holds `AsyncGetCallTrace`; then it does not. That the profiler reads only the first piece is inferred.
+**Fix.** `machine/Segments` makes the whole segment writable for each change, and then gives it its access back. The agent and `heap.so` both use it. Both libraries now have the mappings that they have under plain `java`.
 
-It showed in 2 of 2 runs (JDK 25 and 21), control 0 of 2.
+To open the whole segment once, and single pages from then on, would be quicker. But a profiler that starts during a change would still find pieces. Writing through `/proc/self/mem` changes no mapping, but a kernel may forbid it. We built neither.
 
-**Test.** `faults/agent/profiler-cannot-start-beside-the-agent`, an expected failure.
+**Cost.** An instance's start makes 104 such calls of `mprotect`, nearly all on the agent's thread. Under `strace` on a crowded machine they took 14 to 28 ms together. The kernel counts the text's 17 MB as committed memory, which matters only with `vm.overcommit_memory=2`.
+
+**Tests.** `faults/agent/profiler-cannot-start-beside-the-agent`, and `service-reads-the-agents-changes`, which compares the mappings.

@@ -8,4 +8,4 @@
 
 **Cause.** A separate symbol file was checked only by its build id and its structure.
 
-**Fix.** Its CRC-32 must be the one in the library's `.gnu_debuglink`, or the JVM runs as plain `java` and says so. A start reads the whole file twice for that. A table inside `libjvm.so` has no checksum, and is still checked only by its structure.
+**Fix.** Its CRC-32 must be the one in the library's `.gnu_debuglink`, or the JVM runs as plain `java` and says so. A start reads the whole file twice for that. A table inside `libjvm.so` has no checksum, and [is checked against the library](changed-symbol-crashes-the-jvm.md).

@@ -1,15 +1,17 @@
-# A service's own system class loader, or an injected agent, is told the heap with the agent's room and sees the launcher's settings (open)
+# Code that ran before the agent was told the added heap
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** J29, J55, J1. **Severity:** wrong answer.
+**Showed as.** A service's own system class loader, or an agent in `JAVA_TOOL_OPTIONS`, was told 72 MiB for `-Xmx64m`, and saw our properties. A service that sized its direct buffers by that died of `OutOfMemoryError`.
 
-**Trigger.** A service's own system class loader reads `Runtime.maxMemory()` in its constructor. It is told 72 MiB for `-Xmx64m`, and sees the properties `fleetwarm.*`. The limit on direct buffers is later set to 64 MiB. So a service that fills its direct buffers up to the noted figure dies of `OutOfMemoryError`, where plain `java` ends with 0.
+**Cause.** `heap.so` enlarges the heap before any Java runs, but we hid that only at JVMTI's `VMInit`, in our place among the agents.
 
-The same holds for the `premain` of an agent in `JAVA_TOOL_OPTIONS`. `journal/agents-heap-on-top.md` has that half, but neither the guarantees nor the known issues do.
+**Fix.** `start.so` runs a first step, `instance/Arrival`, at `VMStart`. That comes after the module system and before the system class loader and every `premain`. It hides the heap, the properties, the options and the command line. The code that took back the JDK's copy of the options is gone, as nobody can have asked by then.
 
-**Cause.** `heap.so` enlarges the heap before any Java runs. `Room.hideAddedHeap` and `AddedOptions.hide` run only from `Instance.start`, after the loader and the earlier agents.
+**A mistake on the way.** Before its boot has ended, the JDK records an opened package in another table. So the classes of `WeakPairMap` were first loaded by a later opening, on our thread. `agent-threads-start-jdk-classes` showed it, and that opening is now on the main thread.
 
-**Seen** in 4 of 4 (JDK 25 and 21), control 0 of 4.
+**Cost.** None that we could measure: the quickest of 30 starts reached `main` in 88.6 ms, against 87.8.
 
-**Test.** `faults/launcher/system-loader-is-told-the-added-heap`, an expected failure.
+**What remains.** A native agent's `Agent_OnLoad` still sees our `-D` options.
+
+**Test.** `faults/launcher/system-loader-is-told-the-added-heap`.

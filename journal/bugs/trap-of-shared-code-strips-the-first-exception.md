@@ -1,13 +1,24 @@
-# After shared code has met a null that its seeder never saw, the method's very first NullPointerException has no message and no trace (open)
+# A trap of shared code stripped a method's first exception
 
 **Found by** a model tester, at 160ad050.
 
-B1, J1, J34. Wrong answer, in plain use with default options.
+**Showed as.** An instance's traffic had a null where its seeder's had none. The method's first `NullPointerException`, at another instruction, then had no message and no frames. Plain `java` gives both. We then found the same with range checks, and with a null that is stored into an array.
 
-Trigger: an instance's traffic has a null where its seeder's had none, in a method with a handler. That method's first `NullPointerException`, at another instruction, then has no message and no frames. Plain `java` gives both, interpreted and hot.
+**Cause.** C2 throws an exception that the VM keeps once it takes a fault for frequent. It goes by counts of traps: any trap of that reason in a method with a handler, a trap at that instruction, or 100 in all that it has inlined. A lost bet and a fault have the same reason. Plain `java` profiles first and seldom loses such a bet, but shared code has another process's profile.
 
-Cause: the shared code traps with `null_check`, and the JVM counts that in the method's profile. Its own C2 then compiles the method. `GraphKit::builtin_throw` takes each null check for hot once the method has a handler and any trap of that reason, and throws the kept exception. Plain `java` profiled the null, so it never trapped. `record/Faults` corrects only a seeder's C2, and nothing clears the counts that shared code leaves. One try with `class_check` passed.
+**Options.** Only the last was built.
 
-5 of 5 on JDK 25, 1 of 1 on 21. Control 0 of 6.
+| Option | Why not |
+| --- | --- |
+| Do not count the traps of shared code | HotSpot drops code by those counts, so we would need our own. The JVM's own code from a thin profile, which our brake causes, would leave the same counts. |
+| Use the seeder's rule, which waits until code was dropped twice at one place | Shared code that is installed again is dropped at the same place again, with no fault. |
+| Turn `OmitStackTraceInFastThrow` off | It is always right, but each frequent fault then goes through the interpreter. `frequent-fault-stays-in-the-interpreter` had a thirtieth of plain `java`'s speed. |
+| Store where a fault has really happened, and ask that | Chosen. It does not depend on who has raised a count. |
 
-**Test.** `faults/claims/trap-of-shared-code-strips-the-first-exception`, an expected failure.
+**Fix.** `vm/KeptExceptions` notes each fault that the interpreter throws, by instruction and kind. C2 may throw the kept exception only there, in seeders too. Elsewhere it leaves a trap that drops the code if it recurs. The interpreter notes nothing for a null argument of `System.arraycopy` or an overflow of `Math.addExact`, so the traps of those two reasons count as faults, except at `aastore`.
+
+**Cost.** Six or seven more hooks at an instance's start, and 33 KB. Frequent faults keep their speed: 3 million calls with one fault in 64 took 3 to 7 ms in an instance and 3 to 4 ms under plain `java` 25, for `addExact`, `arraycopy` and `Array.getLength`.
+
+**What remains.** After an instruction's first fault, its later ones may be stripped, as under plain `java`. The set has 4,096 places, and a fault that finds none is judged as in any JVM. Counts of traps and of dropped code still steer what C2 optimizes, which changes only speed.
+
+**Tests.** `faults/claims/trap-of-shared-code-strips-the-first-exception`, and `other-traps-strip-the-first-exception`, which tries five kinds and checks that frequent faults are still stripped. Two of the five went wrong before the fix. We found no bet that does so for a cast or a wrong store.

@@ -1,13 +1,15 @@
-# On JDK 21 with -XX:-UseCompressedClassPointers the agent's AES is wrong, so no node can read it, and it blames the key (open)
+# Wide class pointers garbled the cipher on JDK 21
 
 **Found by** a model tester, at 160ad050.
 
-J54, J13. Cold for good, with a false cause.
+**Showed as.** With `-XX:-UseCompressedClassPointers`, seeders saved nothing and instances got nothing. Both blamed the fleet key.
 
-Trigger: JDK 21 with `-XX:-UseCompressedClassPointers`. Seeders save nothing and instances get nothing. Both say that the node "has another fleet key or format version". Run the case with a JDK 21 in `JAVA21_HOME` or `JAVA_HOME`.
+**Cause.** The JVM's AES stub reads the number of round keys from the header of their array. `wire/StubAes` wrote it four bytes before the elements, and there it lies eight before them.
 
-Cause, by reading: `wire/StubAes.allocate` writes the count of round keys four bytes before them. The JVM's stub reads it where an `int[]` has its length, which there is eight bytes before the elements. It reads 0, so the cipher is no longer AES-256, and no node can open the requests.
+**Fix.** It copies a real array with its header.
 
-3 of 3, control 0 of 3.
+**Other layouts.** The case now also seeds and installs with wide references, 32-byte alignment and no compact strings, on both JDKs. That showed no other assumed layout in a small service. `constant-taken-for-object-header` has compact headers.
 
-**Test.** `faults/agent/wide-class-pointers-garble-the-cipher`, an expected failure.
+**Cost.** None.
+
+**Test.** `faults/agent/wide-class-pointers-garble-the-cipher`.
