@@ -48,4 +48,5 @@ A seeder cannot measure what plain `java` would have had. It counts two thirds o
 - **A step of 0** did not hold a seeder's heap: G1 still adds a region, and crept from 137 to 295. It also needs a lower `GCTimeRatio`.
 - **Dropping names after each 1,000 installs** tripled the time for checks, to 4.9 s, and had 1,100 entries fetched again. It is now done after 4,000, and only with under 48 left.
 - **Deferring each method once room is tight** kept a tiny service from its one method. The first MiB of code and the heat map's methods now always go in.
+- **With no disk, fetching each method's entry at its 200th call** took Keycloak 55 s for what plain `java` served in 25, and got it killed in 450. We did not trace that, and suspect the brake, which stays on while entries trickle in. With only the heat map's methods fetched, it took 22 s and peaked at 421 and 425.
 - [The late heap](bugs/stopped-seeder-outgrows-a-late-heap.md) took five steps.

@@ -1,15 +1,13 @@
-# A warm Keycloak that does not seed is killed in a container that leaves it a tenth spare with the cache away (open)
+# A warm Keycloak was killed where plain `java` fitted
 
 **Found by** a model tester, at 160ad050.
 
-B1, B9, J25; crash. A warm Keycloak 26.4.7 with its own JVM options, which does not seed, is killed in a container where it fits without shared code. The known issues say "6 to 21 MiB more".
+**How it showed.** With a pack of 18,000 entries, an instance that did not seed peaked at 528 MiB, against 425 with the cache away. In a limit of 467 MiB it was killed in both starts.
 
-Trigger: a large pack (18,000 entries) and a container sized for plain `java`.
+**Cause.** It held 108 MB of entries and claims in its own memory, and only a seeder looked at the limit. It also serves faster than a cold JVM, for which G1 enlarges the heap.
 
-Cause: `instance/Work` makes a `MemoryGuard` only for a seeder, so an instance takes code whatever its limit. Where the memory goes is not traced.
+**Fix.** Entries wait in a file that the kernel can take back, and the instance asks [one budget](../one-owner-for-memory.md) for its code and for G1's steps.
 
-Seen: this script's warm peak was 528 MiB, against 425 with the cache away. In 467 MiB it was killed in 2 of 2 starts, and the control in 0 of 2. A build that had been seeded for 13 minutes peaked 147 MiB above plain `java`, and was killed in 4 of 4 starts at 520 to 560 MiB. Two shorter seedings survived 560.
+**Test.** `faults/agent/warm-keycloak-outgrows-its-container` takes six minutes, and runs only when it is named. Its warm peaks were 444 to 451 MiB, against 449 to 472 with the cache away. `faults/agent/waiting-entries-outgrow-the-container` has the same cause, with a disk and without. It peaked at 413 MiB before the fix and at 356 to 365 after, where plain `java` takes 346.
 
-It takes about seven minutes.
-
-**Test.** `faults/agent/warm-keycloak-outgrows-its-container`, an expected failure.
+**Cost.** The disk, and about a tenth more time for checks. In a tight container, a tenth to a fifth of Keycloak's methods got no shared code.

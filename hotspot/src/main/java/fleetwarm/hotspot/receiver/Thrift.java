@@ -57,19 +57,21 @@ final class Thrift {
     this.memory = memory;
   }
 
-  /** For a method that is due. Tells whether it must wait until it is hot. */
+  /** For a method that is due. Tells whether it must wait until it is hot, or go without. */
   boolean defers(int number, long method, Sharing<?> sharing, HeatMap heat) {
-    // In a herd, to fetch each cold method's entry by itself would flood the nodes.
-    boolean lacksEntries = memory.isCramped() && !sharing.holdsEntries(number);
-    if (!(isShort || lacksEntries) || deferred.get(number)) {
+    // To fetch each one's entry would flood the nodes, and keep the brake on while they trickle in.
+    boolean goesWithout = memory.isCramped() && heat.size() > 0 && !sharing.holdsEntries(number);
+    if (!goesWithout && (!isShort || deferred.get(number))) {
       return false;
     }
     Routine routine = Routine.parse(sharing.routine(number));
-    if (routine == null || heat.shareOf(routine.name().id()) > 0) {
+    if (routine == null || !heat.isCold(routine.name().id())) {
       return false;
     }
     deferred.set(number);
-    latest.add(new Deferred(number, method));
+    if (!goesWithout) {
+      latest.add(new Deferred(number, method));
+    }
     return true;
   }
 
