@@ -22,7 +22,7 @@ static bool may_widen_profiles(const JvmOptions *jvm, const OwnOptions *own) {
   return !jvm->uses_aot && (own->seeds || (own->may_seed && !jvm->limits_metaspace));
 }
 
-// From the first to the agent, AddedOptions hides these from a child JVM that copies the options.
+// From the first to the agent, Arrival hides these from a child JVM that copies the options.
 static void add_our_options(List *command, const char *home, const Jdk *jdk, JvmOptions *jvm,
                             const OwnOptions *own, bool doubles_stacks, bool is_keyless) {
   ADD(command, "-Dfleetwarm.added=", format("@%s/conf/java.options", home));

@@ -32,7 +32,7 @@ final class Retransformers {
         known += !option.contains("=") && isKnown(option.substring(OPTION.length())) ? 1 : 0;
       }
     }
-    return known == AddedOptions.countAgents(options) - 1 && !mayHaveExtensions();
+    return known == Arrival.countAgents(options) - 1 && !mayHaveExtensions();
   }
 
   private static boolean isKnown(String path) {
