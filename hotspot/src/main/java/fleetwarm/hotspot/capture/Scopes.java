@@ -5,6 +5,7 @@ import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Compilation;
+import fleetwarm.hotspot.record.KeptObjects;
 import fleetwarm.hotspot.vm.Unsigned5;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
@@ -24,6 +25,7 @@ final class Scopes {
   private static final int PC_BYTES = VmTables.sizeOf("PcDesc");
   private static final int PC_OFFSET = (int) VmTables.offset("PcDesc::_pc_offset");
   private static final int PC_SCOPE = (int) VmTables.offset("PcDesc::_scope_decode_offset");
+  private static final int PC_OBJECTS = (int) VmTables.offset("PcDesc::_obj_decode_offset");
 
   private final Compilation compilation;
   private final ByteBuffer table;
@@ -93,6 +95,20 @@ final class Scopes {
       methods.add(methodAt(index));
     }
     return methods;
+  }
+
+  /** Tells whether a method that cleans up is under way anywhere that C2 has removed an object. */
+  boolean risksHandlers() {
+    for (int row = 0; row < rows(); row++) {
+      if (table.getInt(firstRow + row * PC_BYTES + PC_OBJECTS) != 0) {
+        for (VmMethod method : underWayAt(row)) {
+          if (KeptObjects.cleansUp(method)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private int innermostOf(int row) {

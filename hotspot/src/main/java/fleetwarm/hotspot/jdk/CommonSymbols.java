@@ -112,6 +112,10 @@ public class CommonSymbols {
       "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE";
   public static final String COMPILE_TOO_MANY_TRAPS_IN_ALL =
       "_ZN7Compile14too_many_trapsEN14Deoptimization11DeoptReasonEP12ciMethodData";
+  public static final String CONST_METHOD_EXCEPTION_TABLE_LENGTH =
+      "_ZNK11ConstMethod22exception_table_lengthEv";
+  public static final String CONST_METHOD_EXCEPTION_TABLE_START =
+      "_ZNK11ConstMethod21exception_table_startEv";
   public static final String CONSTANT_POOL_HANDLE_END = "_ZN18constantPoolHandleD1Ev";
   public static final String CONSTANT_POOL_METHOD_AT_IF_LOADED =
       "_ZN12ConstantPool19method_at_if_loadedERK18constantPoolHandlei";

@@ -404,6 +404,9 @@ public final class Description {
 
   /** With the hooks that differ between JDKs. */
   public static final class Hook extends CommonHooks {
+    public static final String REMOVABLE_OBJECT =
+        "_ZN16PhaseMacroExpand24can_eliminate_allocationEP12AllocateNodeR13GrowableArrayIP13SafePointNodeE"
+            + " _ZN16PhaseMacroExpand23eliminate_allocate_nodeE";
     public static final String COUNTER_OVERFLOW =
         "_ZN17CompilationPolicy5eventERK12methodHandleS2_ii9CompLevelP14CompiledMethodP10JavaThread"
             + " _ZN18InterpreterRuntime32frequency_counter_overflow_inner"

@@ -433,6 +433,11 @@ public final class Description {
 
   /** With the hooks that differ between JDKs. */
   public static final class Hook extends CommonHooks {
+    public static final String REMOVABLE_OBJECT =
+        "_ZN16PhaseMacroExpand24can_eliminate_allocationEP12PhaseIterGVNP12AllocateNodeP13GrowableArrayIP13SafePointNodeE"
+            + " _ZN16PhaseMacroExpand23eliminate_allocate_nodeE"
+            + " _ZNK15ConnectionGraph27can_reduce_phi_check_inputsE"
+            + " <_ZNK15ConnectionGraph14can_reduce_phiE";
     public static final String COUNTER_OVERFLOW =
         "_ZN17CompilationPolicy5eventERK12methodHandleS2_ii9CompLevelP7nmethodP10JavaThread"
             + " _ZN18InterpreterRuntime32frequency_counter_overflow_inner"
