@@ -10,8 +10,10 @@ compile classes "$here/Deep.java"
 jvm="$jvm -Xss512k -XX:CompileCommand=quiet -XX:CompileCommand=exclude,Deep::descend -cp classes:lib/h2-2.3.232.jar"
 method=H2
 
+# On several cores the thread also sleeps whenever it meets a compiler at one of the VM's locks, some hundred times.
 is_revoked() {
-  grep -q sleeps got && sleep 3 && "$launcher" revoke --expect 1 case >revoked 2>&1 && sleep 2
+  grep -q sleeps got && sleep 3 && "$launcher" revoke --expect 1 case >revoked 2>&1 && sleep 2 &&
+    taskset -acp "$(cut -d ' ' -f 39 "/proc/$pid/stat")" "$pid" >pinned
 }
 
 # runs_on TITLE LEVELS: it counts the thread's sleeps, since times depend on the machine's load.
