@@ -4,7 +4,7 @@
 sudo=
 [ "$(id -u)" = 0 ] || sudo=sudo
 missing=
-for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb openssl busybox clang-format musl-gcc:musl-tools mvn:maven ip:iproute2 \
+for tool in shellcheck shfmt black flake8 mypy curl git python3 gcc gdb openssl busybox bindfs clang-format musl-gcc:musl-tools mvn:maven ip:iproute2 \
   qemu-x86_64:qemu-user systemd-analyze:systemd; do
   command -v "${tool%:*}" >/dev/null || missing="$missing ${tool#*:}"
 done

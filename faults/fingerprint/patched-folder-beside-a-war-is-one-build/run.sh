@@ -42,4 +42,19 @@ rm -rf t/webapps/shop
 cp -r shop t/webapps
 two 'the folder beside the WAR from which it was unpacked' case || wrong=1
 [ ! -e t/webapps/shop/META-INF/war-tracker ] || broken "Tomcat has written the folder"
+
+# Tomcat unpacks a newer WAR over an older folder, and then runs that folder as long as the WAR stays.
+rm -rf t/webapps/shop
+tomcat :
+packed=$build
+tomcat :
+again=$build
+touch -d '1 hour ago' t/webapps/shop/META-INF/war-tracker
+application t/webapps/shop 3
+tomcat :
+echo "== the WAR alone, unpacked, and beside an older release's folder"
+echo "expected: one fingerprint"
+echo "got:      $packed $again $build"
+[ "$packed" = "$again" ] && [ "$packed" = "$build" ] || wrong=1
+two 'the folder that Tomcat has unpacked' marked || wrong=1
 exit "$wrong"

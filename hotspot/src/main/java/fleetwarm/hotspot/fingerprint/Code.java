@@ -129,6 +129,11 @@ final class Code implements Roots {
     }
   }
 
+  @Override
+  public boolean isUnpackedArchive(File folder) throws IOException {
+    return Copy.isOfArchive(folder, launch);
+  }
+
   /** Adds the modules that jlink has put beside the JDK's. */
   void addImage(File image) throws IOException {
     try (CodeFile in = new CodeFile(image)) {
@@ -270,7 +275,7 @@ final class Code implements Roots {
 
     @Override
     public boolean enters(File folder, boolean liesBesideArchive) throws IOException {
-      return !liesBesideArchive || !Copy.isOfArchive(folder, launch);
+      return !liesBesideArchive || !isUnpackedArchive(folder);
     }
 
     @Override

@@ -25,6 +25,8 @@ public final class Inode {
   private static final int READLINK = 89;
   private static final int LONGEST_PATH = 4096;
   private static final int GETEUID = 107;
+  private static final int STATFS = 137;
+  private static final int CLOCK_GETTIME = 228;
   static final int STAT_BYTES = 144;
   private static final int NUMBER = 8;
   private static final int MODE = 24;
@@ -36,6 +38,23 @@ public final class Inode {
   private static final int FOLDER = 0040000;
   private static final int REGULAR = 0100000;
   private static final int LINK = 0120000;
+
+  /**
+   * The kernel's numbers for ext4, XFS, Btrfs, ZFS, F2FS, overlayfs, tmpfs, ramfs, SquashFS and
+   * EROFS.
+   */
+  private static final int[] LOCAL_FILE_SYSTEMS = {
+    0xef53,
+    0x58465342,
+    0x9123683e,
+    0x2fc12fc1,
+    0xf2f52010,
+    0x794c7630,
+    0x01021994,
+    0x858458f6,
+    0x73717368,
+    0xe0f5e1e2
+  };
 
   public final long changedNs;
   final long writtenNs;
@@ -72,6 +91,35 @@ public final class Inode {
     return inode != null
         && inode.isFolder()
         && inode.owner == (int) Native.syscall(GETEUID, 0, 0, 0, 0, 0, 0);
+  }
+
+  /** Tells whether a path lies on a file system that is known to go by {@link #nowMs}. */
+  static boolean isDatedHere(File file) {
+    long path = allocate(file);
+    long statfs = Raw.allocate(STAT_BYTES);
+    try {
+      Native.syscall(STATFS, path, statfs, 0, 0, 0, 0);
+      for (int kind : LOCAL_FILE_SYSTEMS) {
+        if (Raw.i4(statfs) == kind) {
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      Raw.UNSAFE.freeMemory(statfs);
+      Raw.UNSAFE.freeMemory(path);
+    }
+  }
+
+  /** The clock by which the kernel dates files. A preloaded library can give the JVM another. */
+  static long nowMs() {
+    long timespec = Raw.allocate(2 * Long.BYTES);
+    try {
+      Native.syscall(CLOCK_GETTIME, 0, timespec, 0, 0, 0, 0);
+      return timeAt(timespec) / 1_000_000;
+    } finally {
+      Raw.UNSAFE.freeMemory(timespec);
+    }
   }
 
   /** The path that a link holds, or the link's own if it has gone. */

@@ -4,7 +4,6 @@ import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
@@ -16,7 +15,7 @@ public final class Launch {
 
   final Start start;
   final Declared declared;
-  private final Map<String, File> packaged;
+  private final Packaging packaging;
   private final Properties properties;
   private final UnaryOperator<String> environment;
   private final List<String> arguments;
@@ -38,8 +37,7 @@ public final class Launch {
     this.environment = environment;
     this.arguments = arguments;
     start = new Start(startedAtMs);
-    Packaging packaging = new Packaging(this, declared);
-    packaged = packaging.roots;
+    packaging = new Packaging(this, declared);
     this.declared = declared.withNotCode(packaging.notCode);
     try {
       addRootsTo(start, classPath());
@@ -49,6 +47,13 @@ public final class Launch {
     for (File jar : agentJars()) {
       start.addEntry(jar);
     }
+  }
+
+  /**
+   * Tells whether its code must be read at once, as no time would show that a deploy came later.
+   */
+  public boolean hasForeignClock() {
+    return start.hasForeignClock();
   }
 
   String property(String name) {
@@ -77,10 +82,7 @@ public final class Launch {
     addTrees(property("jdk.module.upgrade.path"), roots);
     roots.beginKind("module path");
     addTrees(property("jdk.module.path"), roots);
-    for (Map.Entry<String, File> root : packaged.entrySet()) {
-      roots.beginKind(root.getKey());
-      roots.addTree(root.getValue());
-    }
+    packaging.addTo(roots);
     roots.beginKind("code");
     for (File root : declared.code()) {
       roots.addTree(inCurrentFolder(root));

@@ -3,9 +3,11 @@ package fleetwarm.hotspot.fingerprint;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the roots that Quarkus, Spring Boot and Tomcat load beside the class path, where each
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 final class Packaging {
   private static final String TOMCAT = "org.apache.catalina.startup.Bootstrap ";
   private static final String BOOT_LAUNCHERS = "org.springframework.boot.loader.";
+  private static final long SECOND_NS = 1_000_000_000;
   private static final List<String> IN_QUARKUS = List.of("app", "lib/main", "quarkus");
   private static final List<String> IN_A_WAR = List.of("WEB-INF/classes", "WEB-INF/lib");
   private static final List<String> IN_BOOT =
@@ -26,7 +29,10 @@ final class Packaging {
           "WEB-INF/lib-provided");
 
   /** By their places in the package, which count for the build as their own paths do not. */
-  final Map<String, File> roots = new TreeMap<>();
+  private final Map<String, File> roots = new TreeMap<>();
+
+  /** For each root that counts only if it differs from an archive, its application's folder. */
+  private final Map<File, File> besideArchives = new HashMap<>();
 
   /** Where the framework generates classes. */
   final List<File> notCode = new ArrayList<>();
@@ -50,6 +56,22 @@ final class Packaging {
       }
     } catch (IOException unreadable) {
       // What the service loads from there is a stray.
+    }
+  }
+
+  void addTo(Roots all) throws IOException {
+    File lastCompared = null;
+    boolean isCopy = false;
+    for (Map.Entry<String, File> root : roots.entrySet()) {
+      File application = besideArchives.get(root.getValue());
+      if (application != null && !application.equals(lastCompared)) {
+        lastCompared = application;
+        isCopy = all.isUnpackedArchive(application);
+      }
+      if (application == null || !isCopy) {
+        all.beginKind(root.getKey());
+        all.addTree(root.getValue());
+      }
     }
   }
 
@@ -94,17 +116,33 @@ final class Packaging {
         }
         if (FileNames.isFile(application) && Archive.isArchive(name)) {
           add("webapps/".concat(name), application);
-        } else if (!isUnpackedByTomcat(application)) {
-          addAll("webapps/".concat(name), application, IN_A_WAR);
+        } else {
+          addApplication("webapps/".concat(name), application);
         }
       }
     }
   }
 
-  /** Tomcat marks such a folder once it is complete. Its WAR may lie anywhere. */
-  private boolean isUnpackedByTomcat(File application) {
-    if (Archive.beside(application) != null
-        || Inode.of(new File(application, "META-INF/war-tracker")) != null) {
+  private void addApplication(String owner, File application) {
+    File archive = Archive.beside(application);
+    if (!isWrittenByTomcat(application, archive == null ? null : Inode.of(archive))) {
+      addAll(owner, application, IN_A_WAR);
+      if (archive != null) {
+        for (String place : IN_A_WAR) {
+          besideArchives.put(new File(application, place), application);
+        }
+      }
+    }
+  }
+
+  /**
+   * Tomcat marks a folder that it has unpacked with the time of its WAR, which may lie anywhere. It
+   * unpacks anew if the times differ, and otherwise runs what the folder holds.
+   */
+  private boolean isWrittenByTomcat(File application, @Nullable Inode warBeside) {
+    Inode mark = Inode.of(new File(application, "META-INF/war-tracker"));
+    if (mark != null
+        && (warBeside == null || mark.writtenNs / SECOND_NS != warBeside.writtenNs / SECOND_NS)) {
       return true;
     }
     Inode inner = Inode.of(new File(application, "WEB-INF"));

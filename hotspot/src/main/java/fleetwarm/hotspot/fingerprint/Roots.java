@@ -13,4 +13,9 @@ interface Roots {
 
   /** A file, or every class, source and archive below a folder. */
   void addTree(File root) throws IOException;
+
+  /** Tells whether a folder is known to hold just the code of the archive beside it. */
+  default boolean isUnpackedArchive(File folder) throws IOException {
+    return false;
+  }
 }

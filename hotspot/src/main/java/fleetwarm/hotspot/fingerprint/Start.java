@@ -17,13 +17,22 @@ import org.jspecify.annotations.Nullable;
 final class Start implements Roots {
   private static final int MOST_LINKS = 40;
 
+  /** A smaller difference between two clocks may come from a pause between their readings. */
+  private static final long LEAST_STEP_MS = 1_000;
+
+  /** By the kernel's clock, as it stood then. */
   private final long startedAtMs;
+
+  private final long notedAtMs = Inode.nowMs();
+  private final long notedAtNs = System.nanoTime();
   private final Map<File, Inode> roots = new HashMap<>();
   private final Set<File> steps = new HashSet<>();
   private @Nullable File swapped;
+  private boolean hasForeignClock;
 
+  /** Takes the time by the JVM's clock. */
   Start(long startedAtMs) {
-    this.startedAtMs = startedAtMs;
+    this.startedAtMs = startedAtMs - stepOf(System.currentTimeMillis() - notedAtMs);
   }
 
   @Override
@@ -32,12 +41,18 @@ final class Start implements Roots {
     if (inode != null) {
       roots.put(entry, inode);
       checkWayTo(entry, 0);
+      hasForeignClock |= !Inode.isDatedHere(entry);
     }
   }
 
   @Override
   public void addTree(File root) {
     addEntry(root);
+  }
+
+  /** Tells whether a root's times may be a file server's, and so cannot show a later deploy. */
+  boolean hasForeignClock() {
+    return hasForeignClock;
   }
 
   /** A path that no longer leads where it did, or null. A folder may have gained logs and data. */
@@ -73,10 +88,22 @@ final class Start implements Roots {
     return inode.changedNs != inode.writtenNs && parent != null && isSinceStart(parent.writtenNs);
   }
 
-  /** A time that has not come yet is another machine's, and tells nothing. */
   boolean isSinceStart(long timeNs) {
-    long timeMs = timeNs / 1_000_000;
-    return timeMs >= startedAtMs && timeMs <= System.currentTimeMillis();
+    return isSinceStart(timeNs / 1_000_000, Inode.nowMs());
+  }
+
+  /**
+   * If the clock has been set meanwhile, a time may be of either setting. One that has not come yet
+   * is another machine's, and tells nothing.
+   */
+  boolean isSinceStart(long timeMs, long nowMs) {
+    long stepMs = stepOf(nowMs - notedAtMs - (System.nanoTime() - notedAtNs) / 1_000_000);
+    return (timeMs >= startedAtMs && timeMs <= nowMs - stepMs)
+        || (timeMs - stepMs >= startedAtMs && timeMs <= nowMs);
+  }
+
+  private static long stepOf(long differenceMs) {
+    return Math.abs(differenceMs) < LEAST_STEP_MS ? 0 : differenceMs;
   }
 
   /** A new link or a moved folder, in a path or in what its links lead to; or null. */

@@ -69,6 +69,18 @@ class FingerprintTest extends Builds {
         .isEqualTo(of(jar("a.jar", "A.class", "one")));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {3_600_000, -3_600_000})
+  void isSinceStart_clockIsSetMeanwhile_goesByBothSettings(long stepMs) {
+    long startedAtMs = System.currentTimeMillis() - 600_000;
+    Start start = new Start(startedAtMs);
+    long nowMs = System.currentTimeMillis() + stepMs;
+
+    assertThat(start.isSinceStart(startedAtMs + 300_000, nowMs)).as("before the step").isTrue();
+    assertThat(start.isSinceStart(nowMs - 300_000, nowMs)).as("after it").isTrue();
+    assertThat(start.isSinceStart(nowMs - 900_000, nowMs)).as("before the start").isFalse();
+  }
+
   @Test
   void jar_writtenSinceTheStart_isNotTheNewBuildWhateverItsTime() throws IOException {
     String jar = jar("a.jar", "A.class", "one");
