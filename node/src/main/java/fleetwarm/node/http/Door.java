@@ -29,6 +29,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +51,10 @@ public final class Door implements AutoCloseable {
     void prepare(NioSocketChannel socket, Admission.Place place, byte[] first);
   }
 
-  /** The new connections that a loop takes in one round. */
+  /** The patient callers that a loop takes in one round. With 64, a storm has kept itself up. */
   static final int PER_ROUND = 16;
+
+  private static final int URGENT_PER_ROUND = 64;
 
   /** A herd connects at once; the kernel caps this at {@code net.core.somaxconn}. */
   private static final int BACKLOG = 8_192;
@@ -67,7 +70,7 @@ public final class Door implements AutoCloseable {
 
   private static final Comparator<Caller> BY_AGE = Comparator.comparingLong(each -> each.number);
 
-  private record Loop(EventLoop events, Semaphore room) {}
+  private record Loop(EventLoop events, Semaphore urgentRoom, Semaphore patientRoom) {}
 
   private final ServerSocketChannel listener;
   private final Selector selector;
@@ -87,7 +90,6 @@ public final class Door implements AutoCloseable {
 
   private long callers;
   private int nextLoop;
-  private boolean wasUrgent;
   private volatile boolean needsRoom;
   private volatile boolean closed;
 
@@ -103,7 +105,11 @@ public final class Door implements AutoCloseable {
     this.peerLoop = peerLoop;
     this.host = host;
     this.onBug = onBug;
-    clientLoops.forEach(loop -> loops.add(new Loop((EventLoop) loop, new Semaphore(PER_ROUND))));
+    clientLoops.forEach(
+        loop ->
+            loops.add(
+                new Loop(
+                    (EventLoop) loop, new Semaphore(URGENT_PER_ROUND), new Semaphore(PER_ROUND))));
     listener = bind(address);
     selector = Selector.open();
     accepting = listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
@@ -187,33 +193,30 @@ public final class Door implements AutoCloseable {
     return true;
   }
 
-  /** The two lines take turns, since anybody can call itself urgent. */
+  /** Each line has room of its own, since anybody can call itself urgent. */
   private void letIn(int mostPatient) {
     needsRoom = true; // Before the look at the loops, or their word could be lost.
-    for (int left = mostPatient; !urgent.isEmpty() || (left > 0 && !patient.isEmpty()); ) {
-      Loop loop = loopWithRoom();
-      if (loop == null) {
-        return;
-      }
-      wasUrgent = left == 0 || patient.isEmpty() || (!wasUrgent && !urgent.isEmpty());
-      left -= wasUrgent ? 0 : 1;
-      (wasUrgent ? urgent.first() : patient.last()).moveTo(loop.events(), () -> giveRoomBack(loop));
-    }
-    needsRoom = false;
+    letIn(urgent, Loop::urgentRoom, Integer.MAX_VALUE);
+    letIn(patient.descendingSet(), Loop::patientRoom, mostPatient);
+    needsRoom = !urgent.isEmpty() || !patient.isEmpty();
   }
 
-  private @Nullable Loop loopWithRoom() {
-    for (int tried = 0; tried < loops.size(); tried++) {
+  private void letIn(NavigableSet<Caller> line, Function<Loop, Semaphore> roomOf, int most) {
+    for (int left = most, full = 0; left > 0 && full < loops.size() && !line.isEmpty(); ) {
       nextLoop = (nextLoop + 1) % loops.size();
-      if (loops.get(nextLoop).room().tryAcquire()) {
-        return loops.get(nextLoop);
+      Semaphore room = roomOf.apply(loops.get(nextLoop));
+      if (room.tryAcquire()) {
+        line.first().moveTo(loops.get(nextLoop).events(), () -> giveBack(room));
+        left--;
+        full = 0;
+      } else {
+        full++;
       }
     }
-    return null;
   }
 
-  private void giveRoomBack(Loop loop) {
-    loop.room().release();
+  private void giveBack(Semaphore room) {
+    room.release();
     if (needsRoom) {
       selector.wakeup();
     }

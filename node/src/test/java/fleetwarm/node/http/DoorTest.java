@@ -27,7 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.slf4j.helpers.NOPLogger;
 
-/** The clients' loop is busy, and has been given all that it takes in a round. */
+/** The clients' loop is busy, and has been given all the polls that it takes in a round. */
 class DoorTest {
   private static final String POLL = "POST /cache ";
   private static final String PEER = "POST /peer ";
@@ -82,16 +82,25 @@ class DoorTest {
   }
 
   @Test
-  void waitingCallers_onceTheLoopIsFree_enterUrgentAndNewestFirst() throws Exception {
+  void urgentCaller_behindWaitingPolls_passesThem() throws Exception {
+    call(POLL);
     String publish = POLL + "HTTP/1.1\r\n" + Limits.URGENT;
-    for (String request : List.of(POLL + 1, POLL + 2, publish, "GET /ready", POLL + 3, POLL + 4)) {
+    for (String request :
+        List.of(publish, "GET /ready", POLL + "x".repeat(1_024 - POLL.length()))) {
       call(request);
+      assertThat(next()).isEqualTo(request);
+    }
+  }
+
+  @Test
+  void waitingPolls_onceTheLoopIsFree_enterNewestFirst() throws Exception {
+    for (int i = 1; i <= 3; i++) {
+      call(POLL + i);
     }
     awaitTheirReading();
     endOfWork.release();
 
-    assertThat(List.of(next(), next(), next(), next(), next(), next()))
-        .containsExactly(publish, POLL + 4, "GET /ready", POLL + 3, POLL + 2, POLL + 1);
+    assertThat(List.of(next(), next(), next())).containsExactly(POLL + 3, POLL + 2, POLL + 1);
   }
 
   @Test
