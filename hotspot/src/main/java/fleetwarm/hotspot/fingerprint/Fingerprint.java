@@ -69,6 +69,15 @@ public final class Fingerprint implements Supplier<Hash> {
     return hash;
   }
 
+  /** Reads the files now. After a failure {@link #get} tries again, and tells the cause. */
+  public void tryToRead() {
+    try {
+      get();
+    } catch (UncheckedIOException notYet) {
+      // A file server may be back by then.
+    }
+  }
+
   /**
    * The parts of the fingerprint, for people. They hold no path and no JVM option's value. Those
    * that tell services apart come first.
