@@ -50,3 +50,24 @@ A seeder cannot measure what plain `java` would have had. It counts two thirds o
 - **Deferring each method once room is tight** kept a tiny service from its one method. The first MiB of code and the heat map's methods now always go in.
 - **With no disk, fetching each method's entry at its 200th call** took Keycloak 55 s for what plain `java` served in 25, and got it killed in 450. We did not trace that, and suspect the brake, which stays on while entries trickle in. With only the heat map's methods fetched, it took 22 s and peaked at 421 and 425.
 - [The late heap](bugs/stopped-seeder-outgrows-a-late-heap.md) took five steps.
+
+## Result
+
+[The manual](../docs/memory.md#figures) has the peaks. Before, warm instances with no limit peaked at 550 to 580 on Keycloak, 400 on shop and 197 on WireMock, and Keycloak's seeder at 866 with tracking.
+
+| Sweep, with no kill | Limits | Peaks |
+| --- | --- | --- |
+| Keycloak, warm | 440, 450, 467, 513, 560 | 415 to 451 |
+| Shop, warm | 320, 350, 390 | 268 to 294 |
+| WireMock, warm | 188, 200 | 141, 147 |
+| Shop, a seeder with `MaxRAMPercentage=75` | 512 with the serial collector; 1,024 with G1 | 423 with 8,331 entries; 509 with all 14,280 |
+| WireMock with `--seed`, which stopped | 200 | 177 |
+
+Side by side with the old version, three times, Keycloak's start and 2,400 requests took 17.9 to 20.2 s against 18.9 to 20.4. Checks took 1.7 to 1.8 s against 1.5 to 1.8.
+
+**Two gates are missed.**
+
+- With no limit, a warm Keycloak has 108 to 123% of plain `java`'s peak, where the gate is 105. The rest is G1's heap. Holding G1 back during every start would close that, as the runs under a limit show. But a pod's heap starts tiny, and each start would then pay for memory that it has.
+- WireMock's seeder has 135 to 147%, where the gate is 130. At rest it has 118%: 16 more of metaspace, 21 of code and 19 of heap, with fewer free lists. We take the rest for large compiles, and did not trace it. Keycloak's seeder has 124%.
+
+**What can still kill.** A service whose tenth is less than the agent's own 10 to 20 MiB. A seeder under a limit that cannot be seen. And one compile that takes the last room between two looks.

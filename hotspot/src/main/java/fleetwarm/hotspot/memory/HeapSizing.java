@@ -25,17 +25,14 @@ public final class HeapSizing {
   private static final int SHARE = 100;
 
   /** The percentage of the unused heap by which G1 grows for speed, and up to twice that. */
-  private static final String STEP = "G1ExpandByPercentOfAvailable";
-
-  private static final long USUAL_STEP = VmFlags.get(STEP);
+  private static final Lowered STEP = new Lowered("G1ExpandByPercentOfAvailable");
 
   /**
    * G1 adds a region even with a step of 0, while its pauses take over one part in this and one.
    */
-  private static final String PAUSES = "GCTimeRatio";
+  private static final Lowered PAUSES = new Lowered("GCTimeRatio");
 
-  private static final long USUAL_PAUSES = VmFlags.get(PAUSES);
-  private static final long LONG_PAUSES = Math.min(3, USUAL_PAUSES);
+  private static final int LONG_PAUSES = 3;
 
   /** For what the service has yet to take outside its heap. */
   private static final long SPARED_BYTES = 96 << 20;
@@ -64,11 +61,14 @@ public final class HeapSizing {
   public static void fitInto(long room) {
     Runtime runtime = Runtime.getRuntime();
     long percentBytes = Math.max(1, (runtime.maxMemory() - runtime.totalMemory()) / 100);
-    long step = Math.clamp((room - SPARED_BYTES) / 4 / percentBytes, 0, USUAL_STEP);
-    if (VmFlags.isOn("UseG1GC")) {
-      VmFlags.setUnlessGiven(STEP, step);
-      VmFlags.setUnlessGiven(PAUSES, step == 0 ? LONG_PAUSES : USUAL_PAUSES);
-    }
+    long step = (room - SPARED_BYTES) / 4 / percentBytes;
+    STEP.lowerTo(step);
+    PAUSES.lowerTo(step <= 0 ? LONG_PAUSES : Long.MAX_VALUE);
+  }
+
+  /** For a role that looks at the room no more. It allocates nothing, as the heap may be full. */
+  public static void letGo() {
+    fitInto(Long.MAX_VALUE);
   }
 
   /**
@@ -117,5 +117,22 @@ public final class HeapSizing {
       }
     }
     throw new UnsupportedJvm("its collector has other causes");
+  }
+
+  /** A small number among G1's flags, which is left alone if the user has given it. */
+  private static final class Lowered {
+    private final long address;
+    private final long usual;
+
+    Lowered(String flag) {
+      address = VmFlags.isOn("UseG1GC") && !VmFlags.isGiven(flag) ? VmFlags.addressOf(flag) : 0;
+      usual = VmFlags.get(flag);
+    }
+
+    void lowerTo(long most) {
+      if (address != 0) {
+        Raw.UNSAFE.putIntVolatile(null, address, (int) Math.clamp(most, 0, usual));
+      }
+    }
   }
 }

@@ -55,6 +55,7 @@ final class Thrift {
   Thrift(MemoryBudget budget, NativeMemory memory) {
     this.budget = budget;
     this.memory = memory;
+    HeapSizing.letGo(); // So that its class has started before the heap can be full.
   }
 
   /** For a method that is due. Tells whether it must wait until it is hot, or go without. */

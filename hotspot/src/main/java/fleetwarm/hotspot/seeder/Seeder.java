@@ -8,6 +8,7 @@ import fleetwarm.hotspot.fingerprint.Fingerprint;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Survey;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.memory.HeapSizing;
 import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Steering;
@@ -440,5 +441,6 @@ public final class Seeder implements Role, Observer<World> {
     witness.close();
     setup.profileStore.close();
     reader.finish(0);
+    HeapSizing.letGo();
   }
 }
