@@ -45,6 +45,8 @@ A pin, the pinned build's traits and a twin's traits can lie on three majorities
 
 With the fixes, one of 1,350 schedules broke a promise: a `revoke` took two programs of one bare version. A node that lacked a build's traits had told an empty main class, which hid the real one. That came from dating such builds by their first name, in this same change, and is fixed.
 
+One of the next 2,000 found [code that was served before its traits were heeded](bugs/code-is-served-before-its-traits.md).
+
 An older test found another mistake of this change. Nodes built packs for the stand-in that lists retired releases, and counted it against quotas that no retire could free.
 
 ## What it costs
@@ -60,5 +62,4 @@ One node held 5,000 builds, on three shared cores of a crowded machine. The figu
 ## What is left
 
 - An agent of cd585b2e sends its traits after its first code. A later build of a revoked release is served until they come, and for good if no instance ever sends them.
-- A node that copies a build which no majority has saved can get some code a few round trips before the traits.
 - The list of launchers is a list. One that it lacks counts as a program.

@@ -27,6 +27,12 @@ final class Backlog {
   /** No more of the log is read while so many entries are waiting. */
   private static final int MAX_NAMES = 65_536;
 
+  /**
+   * So many of a build's first entries are copied in the log's order, which has its traits before
+   * its code. Only they tell that the code is of a revoked release.
+   */
+  private static final int HEAD_NAMES = 32;
+
   /** A page of the log. */
   static final class Page {
     final Position end;
@@ -78,7 +84,7 @@ final class Backlog {
     }
     lacking.forEach(
         (build, its) -> {
-          stagger(its, random);
+          stagger(its.subList(Math.min(its.size(), headLeft(build)), its.size()), random);
           byBuild.computeIfAbsent(build, first -> new ArrayDeque<>()).addAll(its);
 
           page.left += its.size();
@@ -86,6 +92,10 @@ final class Backlog {
     size += page.left;
     pages.add(page);
     listing = read.isLast() ? round : listing;
+  }
+
+  private int headLeft(Hash build) {
+    return (int) Math.max(0, HEAD_NAMES - store.build(build).entries());
   }
 
   /**
@@ -150,8 +160,9 @@ final class Backlog {
     return lacking(build, limit, Set.of());
   }
 
-  /** The same, but those that are {@code taken} come only if there are not enough others. */
-  List<Wanted> lacking(Hash build, int limit, Set<Hash> taken) {
+  /** The same, but those that are under way come only if there are not enough others. */
+  List<Wanted> lacking(Hash build, int limit, Set<Hash> underWay) {
+    Set<Hash> taken = headLeft(build) > 0 ? Set.of() : underWay;
     List<Wanted> found = new ArrayList<>();
     int free = 0;
     Deque<Wanted> its = byBuild.get(build);

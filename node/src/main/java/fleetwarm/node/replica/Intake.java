@@ -15,6 +15,7 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Receipt;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,7 @@ final class Intake {
       return;
     }
     needed.forEach(hash -> store.putChunk(id, Objects.requireNonNull(sent.get(hash))));
+    lacking.sort(Comparator.comparing(entry -> !Note.isNote(entry))); // See Backlog.HEAD_NAMES.
     store.putEntries(id, lacking);
     store.whenDurable(answer);
   }

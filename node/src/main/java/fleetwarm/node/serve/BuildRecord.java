@@ -98,13 +98,13 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
                 : note);
   }
 
-  /** See {@link Release#standIns}. It is cheaper than the build's record. */
-  static List<Hash> readStandIns(Shelf shelf, Holding build) {
+  /** Enough of it for its code and its stand-ins, and cheaper than the build's record. */
+  static Release readRelease(Shelf shelf, Holding build) {
     List<Note> notes = new ArrayList<>();
     for (Note.Kind kind : List.of(Note.Kind.NAME, Note.Kind.TRAITS)) {
       notes.addAll(decode(shelf, build.id(), kind, shelf.listings(build.id(), kind.routine())));
     }
-    return new BuildRecord(build, 0, new BuildNotes(notes), 0).release().standIns();
+    return new BuildRecord(build, 0, new BuildNotes(notes), 0).release();
   }
 
   /** It reads no text, and so takes little memory. */

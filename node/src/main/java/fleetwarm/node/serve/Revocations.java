@@ -37,7 +37,8 @@ final class Revocations {
     RETIRED
   }
 
-  private record Reading(Holding build, boolean isRevoked, List<Hash> standIns) {}
+  private record Reading(
+      Holding build, boolean isRevoked, List<Hash> standIns, boolean hasTraits) {}
 
   private final Shelf shelf;
   private final Consumer<Hash> onFound;
@@ -74,16 +75,21 @@ final class Revocations {
     Reading reading = readings.get(id.fingerprint());
     if (reading == null || !reading.build.equals(build)) {
       boolean isRevoked = Latches.highest(shelf, id, Note.Kind.REVOKED) % 2 == 1;
-      List<Hash> standIns = isRevoked ? List.of() : BuildRecord.readStandIns(shelf, build);
+      Release release = BuildRecord.readRelease(shelf, build);
       // A retire may have emptied the listings since the build was read.
       if (!isRevoked && !shelf.hasEntries(id)) {
         return State.RETIRED;
       }
-      reading = new Reading(build, isRevoked, standIns);
+      reading =
+          new Reading(
+              build,
+              isRevoked,
+              isRevoked ? List.of() : release.standIns(),
+              !release.code().isEmpty());
       readings.put(id.fingerprint(), reading);
     }
     if (reading.standIns.stream().anyMatch(this::has)) {
-      reading = new Reading(build, /* isRevoked= */ true, List.of());
+      reading = new Reading(build, /* isRevoked= */ true, List.of(), reading.hasTraits);
       readings.put(id.fingerprint(), reading);
       onFound.accept(id.fingerprint());
     }
@@ -103,7 +109,8 @@ final class Revocations {
     return view -> {
       BuildId build = shelf.build(fingerprint).id();
       Answer found = fetch.apply(view);
-      return switch (stateOf(build)) {
+      State state = stateOf(build);
+      return switch (state == State.ALLOWED && isAboutToBe(fingerprint) ? State.REVOKED : state) {
         case ALLOWED -> found;
         case REVOKED ->
             new Answer.Refused(
@@ -112,6 +119,14 @@ final class Revocations {
         case RETIRED -> JUST_RETIRED;
       };
     };
+  }
+
+  /** A fetch reads the disk, which has a build's first code and traits before the shelf tells. */
+  private boolean isAboutToBe(Hash fingerprint) {
+    Reading reading = readings.get(fingerprint);
+    return (reading == null || !reading.hasTraits)
+        && BuildRecord.readRelease(shelf, shelf.build(fingerprint)).standIns().stream()
+            .anyMatch(this::has);
   }
 
   private final class Guarded implements Reply {

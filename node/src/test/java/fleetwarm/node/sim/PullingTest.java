@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.replica.Members;
 import fleetwarm.node.replica.View;
+import fleetwarm.node.store.Holding;
+import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +62,30 @@ class PullingTest {
     world.runFor(20_000);
 
     assertThat(BUILDS).allMatch(this::isAtTheFirst);
+  }
+
+  @Test
+  void pull_ofABuildsFirstPublish_neverHasItsCodeWithoutItsTraits() {
+    Hash build = Hash.of(new byte[] {9});
+    Note traits = new Note(Note.Kind.TRAITS, "code\tpay", 1);
+    Chunk code = Chunk.of(new byte[1]);
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 3_000; i++) {
+      entries.add(Entry.of(new Label(build, "r" + i, "", 1, 1), code.hash(), List.of()));
+    }
+    entries.add(traits.entry(build, ""));
+    Request.Publish publish = new Request.Publish(build, 0, entries, List.of(code, traits.chunk()));
+    nodes.get(1).replica.publish(publish, answer -> {});
+
+    Store store = nodes.get(0).store;
+    for (int ms = 0; ms < 10_000; ms++) {
+      world.runFor(1);
+      Holding copied = store.build(build);
+      assertThat(
+              copied.entries() == 0 || store.hasEntry(copied.id(), traits.entry(build, "").name()))
+          .isTrue();
+    }
+    assertThat(store.build(build).entries()).isEqualTo(entries.size());
   }
 
   private boolean isAtTheFirst(Hash build) {
