@@ -93,7 +93,7 @@ public record BuildNotes(List<Note> notes) {
     return switch (kind) {
       case NAME, FORMER_CODE -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
-      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR -> 1;
+      case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR, FIRST_STAMP -> 1;
       case PROGRAM, ROUND -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
@@ -180,6 +180,20 @@ public record BuildNotes(List<Note> notes) {
         .mapToLong(Note::number)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * The lowest stamp of its first code, of which {@link #order} gives the highest; 0 if no node has
+   * told it. A node that had missed that code stamps the next seeder's, however late that is.
+   */
+  public long firstStamp() {
+    long inverse = highest(Note.Kind.FIRST_STAMP);
+    return inverse == 0 ? 0 : Long.MAX_VALUE - inverse;
+  }
+
+  /** The note of which the highest tells the {@link #firstStamp}. */
+  public static Note ofFirstCode(long stamp) {
+    return new Note(Note.Kind.FIRST_STAMP, "", Long.MAX_VALUE - stamp);
   }
 
   /** The main classes that have saved code, as far as their publishers said. */

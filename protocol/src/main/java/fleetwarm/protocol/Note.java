@@ -70,7 +70,9 @@ public record Note(Kind kind, String text, long number) {
      * A release that a build was of before a retire. An empty text says that it may have been of
      * others too. Only a status has it.
      */
-    FORMER_CODE;
+    FORMER_CODE,
+    /** See {@link BuildNotes#firstStamp}. Only a status has it. */
+    FIRST_STAMP;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {
@@ -98,7 +100,7 @@ public record Note(Kind kind, String text, long number) {
     /** Whether a node derives it for its status, so that it is never stored. */
     public boolean isDerived() {
       return switch (this) {
-        case PROGRAM, CODE, ORDER, PROCESSOR, ROUND, FORMER_CODE -> true;
+        case PROGRAM, CODE, ORDER, PROCESSOR, ROUND, FORMER_CODE, FIRST_STAMP -> true;
         default -> false;
       };
     }

@@ -87,9 +87,13 @@ final class Newest {
     return stampOf(build) > 0 ? stampOf(build) : 1_000 * dateS;
   }
 
-  /** Among releases with no stamp, only the seeders' dates tell a rollback from the newest. */
+  /**
+   * It goes by the first of a build's stamps. Among releases with none, only the seeders' dates
+   * tell a rollback from the newest.
+   */
   private static long savedAtMs(Build build) {
-    long stamp = build.notes().order(Milestone.SAVED);
+    long first = build.notes().firstStamp();
+    long stamp = first > 0 ? first : build.notes().order(Milestone.SAVED);
     return stamp > 0 ? stamp : 1_000 * build.notes().firstSavedAtS();
   }
 

@@ -6,6 +6,7 @@ import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Milestone;
@@ -46,6 +47,9 @@ final class Stamps {
     for (Listing stamp : stamps) {
       if (isOfAMilestone(stamp)) {
         notes.add(new Note(Note.Kind.ORDER, stamp.cohort(), stamp.hotness()));
+        if (stamp.cohort().equals(Milestone.SAVED.name())) {
+          notes.add(BuildNotes.ofFirstCode(stamp.hotness()));
+        }
       } else if (stamp.cohort().startsWith(Contest.TOPIC)) {
         notes.add(
             new Note(Note.Kind.ROUND, "%x".formatted(stamp.cohort().hashCode()), stamp.hotness()));

@@ -148,6 +148,15 @@ class ExpiryTest {
     assertThat(expired("* unused-for 2d")).containsExactly(builds.get(2).fingerprint().toString());
   }
 
+  @Test
+  void choose_olderReleaseThatALaggingNodeStampedAgain_sparesTheNewest() throws IOException {
+    add("pay", 1, 0, "", firstSaved(30), BuildNotes.ofFirstCode(30), BuildNotes.ofFirstCode(10));
+    add("pay", 8, 0, "", firstSaved(20), BuildNotes.ofFirstCode(20));
+    Hash oldest = add("pay", 9, 0, "", firstSaved(5), BuildNotes.ofFirstCode(5));
+
+    assertThat(expired("* unused-for 2d")).containsExactly(oldest.toString());
+  }
+
   private static Note savedAtS(long atS) {
     return new Note(Note.Kind.PROGRAM, "Main", atS);
   }
