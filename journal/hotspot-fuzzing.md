@@ -189,3 +189,5 @@ The request that shows the weaving is compared only where cached code runs alone
 | A first exception has no message | 0 to 29 | 5 of 30 |
 
 The first run missed the archive's fault, because the request `call` ends with `all`, and so every consumer came early.
+
+**A batch now has 10 seeds by default, and not 100.** HotSpot's verification of the heap searches a loader's list for each of its classes, so it takes the square of their number. With the new programs, five batches of 50 on four busy cores had mostly not ended after 25 minutes.

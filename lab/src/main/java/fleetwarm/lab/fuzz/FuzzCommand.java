@@ -55,7 +55,7 @@ public final class FuzzCommand implements Callable<Integer> {
   boolean stock;
 
   @Option(names = "--batch", description = "With --java: how many programs share their JVMs.")
-  int batch = 100;
+  int batch = 10;
 
   @Option(
       names = "--inherit",
