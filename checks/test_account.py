@@ -9,7 +9,7 @@ from checks import ROOT, catalog, links
 
 class AccountTest(unittest.TestCase):
     def setUp(self):
-        page = (ROOT / "docs/known-issues.md").read_text()
+        page = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
         self.issues = [line for line in page.splitlines() if line.startswith("- ")]
         self.open = [case for case in catalog.cases(Path("fleetwarm")) if case.is_open]
 

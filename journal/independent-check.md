@@ -122,7 +122,7 @@ A node ranks a variant first if it arrived after the request to reseed, by that 
 
 The first guess was that only a node which is down during the `reseed` is hit. Then all three nodes of a storm were. A trial without load had 1,500 routines, each with an old and a new variant. All nodes put all new ones first. Each was then emptied in turn, and had 1,243, 1,307 and 1,468 of them first.
 
-It is [a known issue](../docs/known-issues.md). A sound fix needs the request in each entry, and so another format.
+It is [a known issue](../README.md#known-issues). A sound fix needs the request in each entry, and so another format.
 
 ## Checking the checker
 

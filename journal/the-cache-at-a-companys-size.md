@@ -68,7 +68,7 @@ The storm began a few seconds before the fault. Commits took 50 to 70 ms for a m
 
 When the two nodes fell silent, a survivor's packets rose from 20,000 to 38,000 a second, and stayed there. The tunnel's process then had a full core, and the node used under three of its eight. Most failures were `Connect timed out`. Nodes reached their limit of connections, and held as few as 450 followers. The return of the two nodes changed nothing. Entries were late for 85 s more, until most followers had exited.
 
-So the network sets the size at which this begins, and a real one would set it higher by an amount that we did not measure. But nothing in the client ends it. Its pauses do not grow with the length of an outage or the size of the crowd, and starts and seeders wait behind followers that have nothing to fetch. That is [a known issue](../docs/known-issues.md), and it was not repaired for this release.
+So the network sets the size at which this begins, and a real one would set it higher by an amount that we did not measure. But nothing in the client ends it. Its pauses do not grow with the length of an outage or the size of the crowd, and starts and seeders wait behind followers that have nothing to fetch. That is [a known issue](../README.md#known-issues), and it was not repaired for this release.
 
 ## The other figures
 

@@ -1,6 +1,6 @@
 # What is missing
 
-[The known issues](../docs/known-issues.md) list the open bugs, and [the figures](../docs/figures.md#goals) say which goals are met. This is the rest, for whoever goes on, with the most important first.
+[The known issues](../README.md#known-issues) list the open bugs, and [the figures](../docs/figures.md#goals) say which goals are met. This is the rest, for whoever goes on, with the most important first.
 
 **Followers can keep a cache overloaded.** With 35,000 of them on a slow network, [their reconnecting outlasted the fault](the-cache-at-a-companys-size.md#a-storm-that-feeds-itself). A longer pause alone would make every follower late after a partition. Untried: asking one node in a round once a whole round has failed, and letting starts and seeders go before followers that have nothing to fetch. A link with a limit on packets should show it on one machine. No run has had 100,000 followers.
 

@@ -13,7 +13,7 @@ Reviewed by a model that wrote none of it: [shared code beside archives](../acro
 | Five JVMs with `-Xms512m -Xmx512m` and 1,000 threads, 0.7 s apart | 73 to 83 each | 206 to 247 each, and one killed | 78 to 89 each, small pages |
 | Eight such JVMs with 256 MB, at once | 82 to 93 each | | **Three killed** |
 
-The limit must now also hold what the JVM allows its direct buffers, beside what the group holds already. That costs the flag to a heap of over 300 MB in 1 GiB, and to any of half its limit or more, unless `-XX:MaxDirectMemorySize` is given. `deploy/service.Dockerfile` is among those. The last row stays [open](../../docs/known-issues.md#losses-and-crashes), and so does memory of native libraries: no rule at the launch can know either. Only collapsing what is resident anyway would close the whole kind.
+The limit must now also hold what the JVM allows its direct buffers, beside what the group holds already. That costs the flag to a heap of over 300 MB in 1 GiB, and to any of half its limit or more, unless `-XX:MaxDirectMemorySize` is given. `deploy/service.Dockerfile` is among those. The last row stays [open](../../README.md#losses-and-crashes), and so does memory of native libraries: no rule at the launch can know either. Only collapsing what is resident anyway would close the whole kind.
 
 **The manual promised too much,** in two cases that only leave code unused. With compact object headers, `-Xshare:off` is still another build, as the JVM shifts classes by 9 bits in place of 10. And a seeder's dynamic archive has its forms in the `Holder` classes, so an instance without that archive ran shared code in 6 of the test program's methods that were watched, against 17 with it. The manual now says both.
 
