@@ -186,6 +186,9 @@ public class CommonHooks {
           + " <_ZN18InterpreterRuntime22create_klass_exceptionE"
           + " <_ZN18InterpreterRuntime24throw_ClassCastExceptionE"
           + " <_ZN18InterpreterRuntime36throw_ArrayIndexOutOfBoundsExceptionE";
+  public static final String TRAP =
+      "_ZN14Deoptimization19uncommon_trap_innerEP10JavaThreadi"
+          + " _ZN14Deoptimization13uncommon_trapE";
   public static final String COUNTED_TRAP =
       "_ZN14Deoptimization24query_update_method_dataE*"
           + " _ZN14Deoptimization19uncommon_trap_innerE"

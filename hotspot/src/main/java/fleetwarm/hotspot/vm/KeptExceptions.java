@@ -27,7 +27,6 @@ public final class KeptExceptions {
   private static final int TRIES = 32;
 
   private static final int REASON_BITS = 8;
-  private static final Word AASTORE = Word.of(0x53);
 
   /** A set of faults. Each is the place of an instruction in its method's body, and a reason. */
   private static final Word FAULTS = Word.of(Raw.allocate((long) (SLOTS + TRIES) * Long.BYTES));
@@ -42,6 +41,9 @@ public final class KeptExceptions {
 
   /** For a compiler's thread: whether the fault that it has last asked about may lose its trace. */
   private final Word verdict = Word.of(Native.newThreadKey(0));
+
+  /** For any other thread: what its latest trap asks the VM to do about the code. */
+  private final Word action = Word.of(Native.newThreadKey(0));
 
   private KeptExceptions() {}
 
@@ -61,6 +63,7 @@ public final class KeptExceptions {
 
   private void redirect() {
     noteFaults();
+    noteActions();
     noteTraps();
     judge();
     askIfAllowed(Hook.OMITTED_TRACE, new Procedure());
@@ -84,9 +87,20 @@ public final class KeptExceptions {
     detours.redirect(Hook.FAULT_OF_INTERPRETER, p.finish());
   }
 
+  /** A fault's trap lets the code stay for a while. That of a lost bet on a null drops it. */
+  private void noteActions() {
+    Procedure p = new Procedure();
+    Word request = p.subtract(Word.of(-1), p.argument(1));
+    int shift = VmTables.constant("Deoptimization::_action_shift");
+    int mask = (1 << VmTables.constant("Deoptimization::_action_bits")) - 1;
+    p.call(Native.function("pthread_setspecific"), action, p.and(request, (long) mask << shift));
+    p.passTo(Detours.callee(Hook.TRAP));
+    detours.redirect(Hook.TRAP, p.finish());
+  }
+
   /**
    * An intrinsic's null argument or overflow is a fault of its call to C2, but not to the
-   * interpreter. So these traps count, except where a null can also be a value that is stored.
+   * interpreter.
    */
   private void noteTraps() {
     Procedure p = new Procedure();
@@ -96,8 +110,15 @@ public final class KeptExceptions {
     Word reason = p.low(p.argument(2), 4);
     p.jumpIf(reason, Test.EQUAL, reason("intrinsic"), counts);
     p.jumpIf(reason, Test.UNEQUAL, reason("null_check"), done);
-    p.jumpIf(p.load(instructionOf(p, method, p.argument(1)), 0, 1), Test.EQUAL, AASTORE, done);
     p.mark(counts);
+    int ofFault =
+        VmTables.constant("Deoptimization::Action_maybe_recompile")
+            << VmTables.constant("Deoptimization::_action_shift");
+    p.jumpIf(
+        p.call(Native.function("pthread_getspecific"), action),
+        Test.UNEQUAL,
+        Word.of(ofFault),
+        done);
     note(p, faultOf(p, method, p.argument(1), reason));
     p.mark(done);
     p.passTo(Detours.callee(Hook.COUNTED_TRAP));
