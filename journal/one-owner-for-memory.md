@@ -32,7 +32,7 @@ With native memory tracking, which itself takes 11 to 14. The instances had 2,40
 | A mapped file | Not built. A thread that waits for a page inside `Unsafe` holds up every safepoint, and a full disk is a signal. |
 | **A file without a name, by `pread` and `pwrite`** | Chosen. At a kill, the group had 72 KB of cache left, so the kernel had taken back all of it, dirty pages too. |
 
-**Cost.** 105 MB of disk for Keycloak, a descriptor, and one or two system calls for a block that is read. The kernel counts those writes as the process's, so `savings` subtracts them. If the disk hangs and a page has been dropped, the agent's thread hangs too, and hears no revocation meanwhile.
+**Cost.** 105 MB of disk for Keycloak, a descriptor, and one or two system calls for a block that is read. The kernel counts those writes as the process's, so `savings` subtracts them. A [frozen disk](bugs/frozen-disk-holds-up-an-instance.md) can keep the process from ending.
 
 ## What may stay
 
@@ -49,6 +49,7 @@ A seeder cannot measure what plain `java` would have had. It counts two thirds o
 - **Dropping names after each 1,000 installs** tripled the time for checks, to 4.9 s, and had 1,100 entries fetched again. It is now done after 4,000, and only with under 48 left.
 - **Deferring each method once room is tight** kept a tiny service from its one method. The first MiB of code and the heat map's methods now always go in.
 - **With no disk, fetching each method's entry at its 200th call** took Keycloak 55 s for what plain `java` served in 25, and got it killed in 450. We did not trace that, and suspect the brake, which stays on while entries trickle in. With only the heat map's methods fetched, it took 22 s and peaked at 421 and 425.
+- **Judging the disk once, by its kind,** missed [an overlay in memory](bugs/overlay-in-memory-passes-for-a-disk.md) and [a disk that refuses later](bugs/refused-scratch-file-keeps-the-whole-pack.md). A tester found both.
 - [The late heap](bugs/stopped-seeder-outgrows-a-late-heap.md) took five steps.
 
 ## Result

@@ -15,6 +15,4 @@
 
 **Cost.** A few system calls for each descriptor, after the service has stopped. `--metrics` no longer answers during that part of a seeder's exit.
 
-## Locks
-
-File locks are still kept, and `faults/seeder/ended-seeder-keeps-its-locks` shows that as an expected failure. A lock says that nobody else writes, and the end of a process frees it only when all threads are dead. We cannot suspend a library's own threads, such as those in which RocksDB compacts, nor a thread amid a native call. To free a lock beside those could corrupt the service's data, which is worse than a wait. Not tried: freeing only the locks of `FileChannel`, in a process where no thread is in native code.
+It still [keeps its file locks](ended-seeder-keeps-its-locks.md).

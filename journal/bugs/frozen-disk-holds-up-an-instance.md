@@ -10,4 +10,6 @@
 
 **Seen.** The code stayed for over 20 s, and the process for over 20 s after SIGTERM. An instance beside it on another disk dropped the code and ended. The release before is right here, as it wrote no such file.
 
+**Half fixed.** A thread of the file's own now makes all changes to it. A caller waits half a second for a write, and then keeps the chunk in memory, within [the budget for no disk](refused-scratch-file-keeps-the-whole-pack.md). So the instance drops revoked code. The process still cannot end while that thread is in the kernel, and we know of no write that a frozen file system refuses at once. A read of a page that the kernel has dropped also still waits for a disk that hangs.
+
 **Test.** `faults/agent/frozen-disk-holds-up-an-instance`, an expected failure. It runs only by hand, since a run that is killed would leave its loop device frozen.

@@ -1,4 +1,4 @@
-# A lingering socket cuts a seeder's exit short (open)
+# A lingering socket cuts a seeder's exit short
 
 **Found by** a model tester, at 085ba762.
 
@@ -10,4 +10,8 @@
 
 **Seen.** 10.2 s, against 0.6 without `SO_LINGER` and 0.3 for plain `java`. The release before is right here, with 0.5 s.
 
-**Test.** `faults/seeder/lingering-socket-cuts-a-seeders-exit`, an expected failure.
+**Fix.** `Ports` turns a lingering time off before it closes the socket. A time of 0, which asks for a reset, stays.
+
+**Test.** `faults/seeder/lingering-socket-cuts-a-seeders-exit`.
+
+**Cost.** One more system call for each socket.

@@ -1,4 +1,4 @@
-# An overlay that writes to memory passes for a disk (open)
+# An overlay that writes to memory passes for a disk
 
 **Found by** a model tester, at ba4501d7.
 
@@ -10,4 +10,8 @@
 
 **Seen.** In a real group of version 1 with 356 MiB, a pack of 60 MB became 57 MiB of `shmem`, and the service ended with 137. With `/var/tmp` on ext4, or on a tmpfs itself, it ended with 0. The release before kept every pack in memory, so this is a gap in that fix.
 
-**Test.** `faults/agent/overlay-in-memory-passes-for-a-disk`, an expected failure.
+**Fix.** The new file must answer `FS_IOC_FIEMAP`, which an overlay passes on to its upper layer, and which no tmpfs has. Otherwise [its writes count as refused](refused-scratch-file-keeps-the-whole-pack.md).
+
+**Test.** `faults/agent/overlay-in-memory-passes-for-a-disk`.
+
+**Cost.** ZFS, and any sandbox that lacks that call, count as no disk.

@@ -1,4 +1,4 @@
-# If the disk refuses the entries, the whole pack stays in memory (open)
+# If the disk refuses the entries, the whole pack stays in memory
 
 **Found by** a model tester, at ba4501d7.
 
@@ -10,4 +10,8 @@
 
 **Seen.** In a real group of version 1 with 356 MiB and a pack of 60 MB, the service ended with 137 under either trigger, and with 0 where the disk took the entries. The release before kept every pack in memory, so this is a gap in that fix.
 
-**Test.** `faults/agent/refused-scratch-file-keeps-the-whole-pack`, an expected failure.
+**Fix.** While the last write has failed, `NativeMemory` is full once it holds what the budget allows without a disk. Entries and claims are then left out as they arrive, `Thrift` cuts the entries down, and the instance goes on as one with no disk.
+
+**Test.** `faults/agent/refused-scratch-file-keeps-the-whole-pack`.
+
+**Cost.** If the claims alone fill that memory, the instance takes no more code until a write succeeds.

@@ -8,4 +8,9 @@ public interface Memory {
   Blocks newBlocks();
 
   Ints newInts();
+
+  /** Whether it should get no more entries or claims for now, whatever their budgets say. */
+  default boolean isFull() {
+    return false;
+  }
 }

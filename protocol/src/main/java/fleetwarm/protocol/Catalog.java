@@ -94,7 +94,7 @@ public final class Catalog {
       bytes += (long) Integer.BYTES * part.length;
     }
     bytes += (long) ITEM_BYTES * (claims + parts.length);
-    if (bytes > budgetBytes) {
+    if (bytes > budgetBytes || memory.isFull()) {
       return false;
     }
     int block = claims == 0 ? Blocks.NONE : blocks.put(section);

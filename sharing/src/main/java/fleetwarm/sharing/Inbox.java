@@ -96,7 +96,7 @@ public final class Inbox {
   public void deliver(List<Offer> offers) {
     for (Offer offer : offers) {
       long bytes = Budget.bytesOf(offer.payload().remaining(), offer.parts().length);
-      if (budget.take(bytes)) {
+      if (!memory.isFull() && budget.take(bytes)) {
         add(offer, bytes);
       } else {
         decline(offer);

@@ -54,8 +54,7 @@ final class Work implements Monitor.Source {
     this.volunteer = volunteer;
     seeds = options.seed;
     wake = new Wake(instance);
-    // A seeder drops what it receives, and its guard watches what it has yet to save.
-    long bytes = seeds ? NativeMemory.BUDGET_BYTES : memory.plan(budget);
+    long bytes = seeds ? memory.planForSeeder() : memory.plan(budget);
     Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, bytes);
     role =
         options.seed

@@ -20,6 +20,7 @@ public final class NativeMemory implements Memory {
 
   private final ScratchFile file;
   private volatile boolean isCramped;
+  private volatile long mostResidentBytes = Long.MAX_VALUE;
 
   public NativeMemory() {
     // The first is meant for a disk, and is no place that a service watches.
@@ -32,12 +33,35 @@ public final class NativeMemory implements Memory {
 
   /** Decides how many bytes of entries are to be kept here from now on. */
   public long plan(MemoryBudget budget) {
-    long bytes = file.hasRoom() ? BUDGET_BYTES : budget.allowance(MemoryBudget.Use.ENTRIES, 0);
-    isCramped = bytes < BUDGET_BYTES;
-    return Math.min(bytes, BUDGET_BYTES);
+    long allowed = Math.min(budget.allowance(MemoryBudget.Use.ENTRIES, 0), BUDGET_BYTES);
+    boolean hasDisk = file.hasRoom();
+    isCramped = !hasDisk && allowed < BUDGET_BYTES;
+    mostResidentBytes = hasDisk ? 2 * allowed : Long.MAX_VALUE;
+    return hasDisk ? BUDGET_BYTES : allowed;
   }
 
-  /** Whether the plan has no disk, and too little memory for a large pack. */
+  /** The same for a seeder, which drops what it receives, and whose guard watches the rest. */
+  public long planForSeeder() {
+    mostResidentBytes = Long.MAX_VALUE;
+    return BUDGET_BYTES;
+  }
+
+  /** Whether the plan's disk has failed, and its memory is used up in the disk's place. */
+  @Override
+  public boolean isFull() {
+    boolean isFull = file.hasFailed() && residentBytes() > mostResidentBytes;
+    if (isFull) {
+      isCramped = true;
+    }
+    return isFull;
+  }
+
+  /** What entries should be cut down to once it {@link #isFull}. */
+  public long bytesWithoutDisk() {
+    return mostResidentBytes / 4;
+  }
+
+  /** Whether it has no disk, and too little memory for a large pack. */
   public boolean isCramped() {
     return isCramped;
   }

@@ -103,6 +103,9 @@ final class Thrift {
         giveBack(sharing, nowNs);
       }
     }
+    if (memory.isFull()) {
+      sharing.shrinkTo(memory.bytesWithoutDisk());
+    }
     long installs = totals.of(Installation.Outcome.INSTALLED);
     if (installs - installsAtDrop >= INSTALLS_PER_DROP && memory.residentBytes() > FEW_BYTES) {
       installsAtDrop = installs;

@@ -27,6 +27,7 @@ public final class Ports {
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int SO_TYPE = 3;
+  private static final int SO_LINGER = 13;
   private static final int SO_ACCEPTCONN = 30;
 
   /** The JVM catches SIGXFSZ only to ignore it. */
@@ -89,6 +90,12 @@ public final class Ports {
     } else if (silent[kind] < 0 && Linux.call(SOCKETPAIR, AF_UNIX, type, 0, buffer, 0) == 0) {
       silent[kind] = Raw.i4(buffer);
     }
+    // A close would wait for a caller to read, which the end of a process does not.
+    if (option(descriptor, SO_LINGER) != 0 && Raw.i4(buffer + Integer.BYTES) > 0) {
+      Raw.UNSAFE.putLong(buffer, 0);
+      Linux.call(
+          Linux.SETSOCKOPT, descriptor, SystemSocket.SOL_SOCKET, SO_LINGER, buffer, Long.BYTES);
+    }
     Linux.call(DUP3, silent[kind], descriptor, CLOSE_ON_EXEC);
   }
 
@@ -110,9 +117,10 @@ public final class Ports {
     return family == AF_INET || family == AF_INET6 ? Raw.u2(buffer + Short.BYTES) : 0;
   }
 
+  /** Its first int. A second one is left in the buffer. */
   private int option(int descriptor, int name) {
-    Raw.UNSAFE.putInt(buffer, 0);
-    Raw.UNSAFE.putInt(buffer + BUFFER_BYTES, Integer.BYTES);
+    Raw.UNSAFE.putLong(buffer, 0);
+    Raw.UNSAFE.putInt(buffer + BUFFER_BYTES, Long.BYTES);
     Linux.call(
         Linux.GETSOCKOPT, descriptor, SystemSocket.SOL_SOCKET, name, buffer, buffer + BUFFER_BYTES);
     return Raw.i4(buffer);

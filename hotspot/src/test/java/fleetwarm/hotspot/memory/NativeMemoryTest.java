@@ -86,7 +86,7 @@ class NativeMemoryTest {
 
   @Test
   void blocks_ofALargePack_lieInAFileWithoutAName(@TempDir(factory = OnDisk.class) Path folder)
-      throws IOException {
+      throws Exception {
     NativeMemory memory = new NativeMemory(List.of("/nowhere", "/dev/shm", folder.toString()));
     Blocks own = memory.newBlocks();
     int[] all = new int[25_000];
@@ -94,12 +94,20 @@ class NativeMemoryTest {
       all[i] = own.put(new Random(i).ints(1_000).toArray());
     }
 
+    // A write that a busy disk has made wait is made up for with a later chunk.
+    for (int left = 600; memory.residentBytes() >= 2 << 20 && left > 0; left--) {
+      Thread.sleep(100);
+      own.free(own.put(new int[ScratchFile.SLOT_BYTES / Integer.BYTES - 1]));
+    }
     assertThat(memory.residentBytes()).as("of 100 MB").isLessThan(2 << 20);
     assertThat(folder).isEmptyDirectory();
     assertThat(openFilesIn(folder)).isEqualTo(1);
     for (int i = all.length - 1; i >= 0; i--) {
       assertThat(own.readInts(all[i])).isEqualTo(new Random(i).ints(1_000).toArray());
       own.free(all[i]);
+    }
+    for (int left = 6_000; openFilesIn(folder) > 0 && left > 0; left--) {
+      Thread.sleep(10);
     }
     assertThat(openFilesIn(folder)).isZero();
   }
