@@ -120,6 +120,11 @@ public class Engine implements Installer<Map<String, Engine.Flag>> {
         submit("good", "b");
         set("a");
       }
+      case "survivor" -> {
+        submit("good", "b");
+        submit("next", "a");
+        set("a");
+      }
       case "stale" -> {
         submit("good", "b");
         set("a");

@@ -38,4 +38,5 @@ is_saved control 'control: the old code breaks, and then the good code is submit
 is_saved replaced 'the good code is submitted, and then the old code is given up' || wrong=1
 is_saved outlived 'the good code is submitted, and then the old code breaks' || wrong=1
 is_saved stale 'the good code runs, and a later compile is stale when it is submitted' || wrong=1
+is_saved survivor 'the good code runs, and a later compile that stands by breaks' || wrong=1
 exit "$wrong"

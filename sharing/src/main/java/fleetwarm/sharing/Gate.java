@@ -150,6 +150,15 @@ final class Gate<W> {
     return ByIdentity.contains(candidates, code);
   }
 
+  /** Notes the draft of the code that it has just admitted. */
+  void drafted(Drafts.@Nullable Ref draft) {
+    candidates.get(0).draft = draft;
+  }
+
+  Drafts.@Nullable Ref draftOfInstalled() {
+    return installed == null ? null : installed.draft;
+  }
+
   /** Hears that an entry which is not installed is leaving the stock. */
   void letGoOf(int entry) {
     for (int i = candidates.size() - 1; i >= 0; i--) {
@@ -413,7 +422,7 @@ final class Gate<W> {
     if (code.isFromCache()) {
       sharing.stock.setStanding(code.entry, claim != null ? Stock.REFUTED : Stock.BANNED);
     } else {
-      slot.disownDraft();
+      slot.disown(code.draft);
     }
     remove(code);
   }
@@ -446,6 +455,8 @@ final class Gate<W> {
   }
 
   private final class Code implements Trial<W>, Listener {
+    Drafts.@Nullable Ref draft;
+
     /** {@link Stock#NONE} for local code. */
     private final int entry;
 

@@ -139,10 +139,13 @@ public final class Slot<W> {
     }
     need(nowNs);
     if (gate.admit(code, turn.grade()) && !gate.hasCached(turn.grade(), true)) {
-      withdrawDraft();
+      if (draft != gate.draftOfInstalled()) { // Code that runs on may outlive this one.
+        withdrawDraft();
+      }
       Draft next = new Draft(routine(), hotness, turn.grade(), code);
       // Code that was compiled on behalf of the others has had its turn.
       draft = sharing.drafts.add(next, turn.instances() > 1 ? 0 : lot, neededNs, nowNs);
+      gate.drafted(draft);
       sharing.reliances.remove(number);
     }
   }
@@ -217,16 +220,22 @@ public final class Slot<W> {
   }
 
   void withdrawDraft() {
-    if (draft != null && draft.parcel.isPending()) {
-      draft.parcel.withdraw();
-      sharing.counts.withdrawn++;
+    withdraw(draft);
+  }
+
+  /** The code that a draft is of has been discarded. */
+  void disown(Drafts.@Nullable Ref its) {
+    withdraw(its);
+    if (draft == its) {
+      draft = gate.draftOfInstalled();
     }
   }
 
-  /** The code that its draft is of has been discarded. */
-  void disownDraft() {
-    withdrawDraft();
-    draft = null;
+  private void withdraw(Drafts.@Nullable Ref which) {
+    if (which != null && which.parcel.isPending()) {
+      which.parcel.withdraw();
+      sharing.counts.withdrawn++;
+    }
   }
 
   private void need(long nowNs) {
