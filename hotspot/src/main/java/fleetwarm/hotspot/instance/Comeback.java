@@ -79,8 +79,8 @@ final class Comeback {
         new Volunteer(
             options.configFor(build), isDeclared, budget, new Work.Wake(instance), instance.log)) {
       work(options, build, volunteer);
-      if (!instance.exiting && !instance.room.hasHeap()) {
-        dropCode(); // It follows no node while it waits for room.
+      if (!instance.exiting) {
+        dropCode(); // It collects no profile, and no revocation would reach it until the next work.
       }
       if (instance.exiting || (monitor.hasReceivedCode() && !clearAway(/* wasFull= */ false))) {
         return;
@@ -92,7 +92,6 @@ final class Comeback {
       } else if (isSameBuild) {
         instance.log.println("fleetwarm: this instance was chosen to seed its build");
         options.startSeeding(instance.log);
-        dropCode(); // It collects no profile.
         work(options, covered, volunteer);
       } else {
         instance.log.println(
