@@ -55,6 +55,7 @@ final class Archive {
 
   private @Nullable Hash ofCode(Zip zip) throws IOException {
     boolean isSmall = isSmall(zip);
+    Hash orderOfArchives = Hash.of(new byte[0]);
     try (Digests code = new Digests();
         Repeats names = new Repeats(zip.mostEntries());
         Entries entry = zip.entries(Hashes.PIECE_BYTES)) {
@@ -65,9 +66,14 @@ final class Archive {
           // Of two entries with one name the JDK takes the last, so their order counts.
           int earlier = names.add(entry.name());
           code.add(earlier == 0 ? one : Hashes.placed(Integer.toString(earlier), one));
+          orderOfArchives =
+              isClass ? orderOfArchives : Hashes.placed(entry.name(), orderOfArchives);
         } else {
           manifest.offer(entry);
         }
+      }
+      if (!manifest.attribute("Start-Class").isEmpty()) {
+        code.add(orderOfArchives); // Spring Boot makes that its class path.
       }
       Hash all = code.ofAll();
       boolean hasVersions = manifest.attribute("Multi-Release").equalsIgnoreCase("true");

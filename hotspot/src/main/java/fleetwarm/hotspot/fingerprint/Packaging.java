@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class Packaging {
   private static final String TOMCAT = "org.apache.catalina.startup.Bootstrap ";
   private static final String BOOT_LAUNCHERS = "org.springframework.boot.loader.";
+  private static final String QUARKUS = "io.quarkus.bootstrap.runner.QuarkusEntryPoint ";
+  private static final String QUARKUS_INDEX = "quarkus/quarkus-application.dat";
   private static final long SECOND_NS = 1_000_000_000;
-  private static final List<String> IN_QUARKUS = List.of("app", "lib/main", "quarkus");
+  private static final List<String> IN_QUARKUS =
+      List.of("app", "lib/main", "quarkus", QUARKUS_INDEX);
   private static final List<String> IN_A_WAR = List.of("WEB-INF/classes", "WEB-INF/lib");
   private static final List<String> IN_BOOT =
       List.of(
           "BOOT-INF/classes",
+          "BOOT-INF/classpath.idx",
           "BOOT-INF/lib",
+          "WEB-INF/classpath.idx",
           "WEB-INF/classes",
           "WEB-INF/lib",
           "WEB-INF/lib-provided");
@@ -44,15 +49,17 @@ final class Packaging {
   Packaging(Launch launch, Declared declared) {
     this.launch = launch;
     this.declared = declared;
-    String command = launch.property("sun.java.command").concat(" ");
+    String command = launch.property("sun.java.command").replace('/', '.').concat(" ");
     List<File> classPath = launch.classPath();
     try {
       if (command.startsWith(TOMCAT)) {
         findInTomcat();
       } else if (command.startsWith(BOOT_LAUNCHERS)) {
         findInUnpackedBoot(classPath);
-      } else if (classPath.size() == 1) {
-        findInQuarkus(launch.inUserFolder(classPath.getFirst()));
+      } else if (classPath.size() == 1 || command.startsWith(QUARKUS)) {
+        for (int i = 0; i < classPath.size() && roots.isEmpty(); i++) {
+          findInQuarkus(launch.inUserFolder(classPath.get(i)));
+        }
       }
     } catch (IOException unreadable) {
       // What the service loads from there is a stray.
@@ -80,7 +87,7 @@ final class Packaging {
     Inode inode = Inode.at(launcher);
     File real = inode != null && inode.isLink() ? FileNames.canonical(launcher) : launcher;
     File home = real.getParent() != null ? real.getParentFile() : new File(".");
-    if (Inode.of(new File(home, "quarkus/quarkus-application.dat")) != null) {
+    if (Inode.of(new File(home, QUARKUS_INDEX)) != null) {
       addAll("Quarkus", home, IN_QUARKUS);
     }
   }
