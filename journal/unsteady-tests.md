@@ -65,3 +65,11 @@ One run shows a race only if the tool happens to hit it.
 `PipelineTest.revoke_byName_coversALaterBuildFromItsFirstEntryOn` once got `REFUSED` where it asked for `SAVED`. Its publish tells the nodes that the build is of a revoked release. The first node to get it revokes the build, and the others refuse the publish if they have copied that by then. A client that follows can also hear of it before its receipt. Both are right, so the test was wrong. This is by reading: 50 repeats on a busy machine did not show it again.
 
 The test now takes either outcome, from a client that does not follow. So each is a majority's word, and the very next fetch must still say "revoked".
+
+## A control that slept too often
+
+`deep-thread-stalls-for-each-method` counts a thread's sleeps, and allows 500. Its control once had 520, and we had believed that a shallow thread sleeps about 50 times. On a busy machine it slept 382 to 495 times in four tries. On one core it slept 17 to 44 times, so we take those for meetings with the compilers at the VM's locks.
+
+The case now moves the JVM to one core before it counts. Its limit and its work are the same. With the bug put back, the deep thread slept 1,268 times.
+
+Two other failures were bugs of the product: [a side poll's old entries](bugs/side-poll-joins-a-large-edition.md), and [a double count](bugs/status-counts-a-moving-instance-twice.md).

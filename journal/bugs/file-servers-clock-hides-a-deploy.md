@@ -1,4 +1,4 @@
-# If the clock that dates the files is behind the host's, a deploy during an outage gives an instance the other release's fingerprint (open)
+# If the clock that dates the files is behind the host's, a deploy during an outage gives an instance the other release's fingerprint
 
 **Found by** a model tester, at 160ad050.
 
@@ -15,4 +15,17 @@ A preloaded library moves the JVM's clock; no file server ran.
 
 **Seen** in 2 of 2 each, controls 0 of 2.
 
-**Test.** `faults/fingerprint/file-servers-clock-hides-a-deploy`, an expected failure.
+**Fix.** There are two kinds of file system.
+
+- The kernel dates a local one, so `Start` reads the kernel's clock and not the JVM's. It notices a step by the monotonic clock, and then takes a time of either setting for new.
+- Any other kind may have another machine's clock. An instance with a root there reads its code at once, and asks for a node afterwards.
+
+The first alone passes this case, whose preloaded library moves only the JVM's clock. That would have fitted the script and not the bug, so a second case has a FUSE file system with times of its own.
+
+**What was not built.** A look at every file's time at the start needs no clock at all. But each service with a folder of classes would pay for that walk beside a dead cache, [which has failed before](touched-classes-stay-cold.md). A probe file would show the server's time, but needs the right to write.
+
+**Cost.** On NFS, FUSE, 9p and the like, a start beside a dead cache now hashes its code, as one beside a sound cache does. We did not time that.
+
+**Left.** A deploy on such a server between the JVM's start and that reading goes unseen. So can a deploy between two steps of the host's clock.
+
+**Test.** This case, `faults/fingerprint/deploy-on-a-file-server-is-another-build`, and `FingerprintTest.isSinceStart_clockIsSetMeanwhile_goesByBothSettings`. We saw the second fail without the fix.

@@ -1,4 +1,4 @@
-# Two releases of a Spring Boot service that differ in the order of their libraries run other classes, but are one build (open)
+# Two releases of a Spring Boot service that differ in the order of their libraries run other classes, but are one build
 
 **Found by** a model tester, at 642e7c48.
 
@@ -10,4 +10,8 @@ Cause: Spring Boot takes its class path from the order of the jar's entries, or 
 
 3 of 3, control 0 of 3.
 
-**Test.** `faults/fingerprint/order-of-boot-libraries-is-one-build`, an expected failure.
+**Fix.** In a jar with a `Start-Class`, the order of the nested archives counts. In an unzipped one `classpath.idx` is a root, and so is Quarkus's `quarkus-application.dat`. No case has two releases of Quarkus that differ only in that file.
+
+**Cost.** Two such jars with their libraries in another order are two builds, even if no class is in two of them.
+
+**Test.** `faults/fingerprint/order-of-boot-libraries-is-one-build`, which failed while it was open.

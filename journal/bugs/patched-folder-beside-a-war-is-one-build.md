@@ -1,4 +1,4 @@
-# With no options, Tomcat's webapps/shop is not in the fingerprint if shop.war lies beside it, so a patched release takes the old one's code (open)
+# With no options, Tomcat's webapps/shop is not in the fingerprint if shop.war lies beside it, so a patched release takes the old one's code
 
 **Found by** a model tester, at 160ad050.
 
@@ -10,4 +10,8 @@ Cause: `Packaging.isUnpackedByTomcat` leaves out every folder that has an archiv
 
 3 of 3, control 0 of 3.
 
-**Test.** `faults/fingerprint/patched-folder-beside-a-war-is-one-build`, an expected failure.
+**Fix.** A folder beside an archive is a root unless `Copy` finds just that archive's code in it, as under `--code`. That holds with Tomcat's mark too, as Tomcat runs a marked folder that somebody has patched. Only a mark whose time is not the WAR's leaves the folder out, since Tomcat then unpacks anew. Without that rule, the usual deploy of a WAR over an older folder would get a fingerprint that depends on how far Tomcat has got.
+
+**Cost.** A start that finds its WAR unpacked inflates that WAR once, to compare. We did not time that.
+
+**Test.** `faults/fingerprint/patched-folder-beside-a-war-is-one-build`, which failed while it was open. It now also has the marked folder, and the older folder under a newer WAR.

@@ -1,4 +1,4 @@
-# A Quarkus fast-jar never seeds if its class path has a second entry, such as a folder of settings (open)
+# A Quarkus fast-jar never seeds if its class path has a second entry, such as a folder of settings
 
 **Found by** a model tester, at 642e7c48.
 
@@ -10,4 +10,6 @@ Cause: `Packaging` looks for Quarkus only if the class path has exactly one entr
 
 3 of 3, control 0 of 3.
 
-**Test.** `faults/fingerprint/quarkus-beside-a-folder-never-seeds`, an expected failure.
+**Fix.** If the main class is Quarkus's launcher, each entry of the class path is tried. A launcher that is named with slashes is recognized too.
+
+**Test.** `faults/fingerprint/quarkus-beside-a-folder-never-seeds`, which failed while it was open.

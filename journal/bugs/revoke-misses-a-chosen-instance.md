@@ -1,4 +1,4 @@
-# An instance that was chosen to seed hears of no revocation while it reads its files again, and keeps its shared code meanwhile (open)
+# An instance that was chosen to seed hears of no revocation while it reads its files again, and keeps its shared code meanwhile
 
 **Found by** a model tester, at 642e7c48.
 
@@ -10,4 +10,8 @@ Cause: `Comeback.volunteer` ends the instance's `Work`, and so its client, then 
 
 3 of 3, control 0 of 3.
 
-**Test.** `faults/agent/revoke-misses-a-chosen-instance`, an expected failure.
+**Fix.** A chosen instance drops its shared code as soon as it stops following. It did so anyway, once it had read its roots.
+
+**Cost.** It is without that code for the time of the reading too. If its files have changed, it installs the code again.
+
+**Test.** `faults/agent/revoke-misses-a-chosen-instance`, which failed while it was open.

@@ -1,4 +1,4 @@
-# Sharing.save() says that all is saved, though the installed code's publish was withdrawn when other code of its routine ended (open)
+# Sharing.save() says that all is saved, though the installed code's publish was withdrawn when other code of its routine ended
 
 **Found by** a model tester, at 642e7c48.
 
@@ -10,4 +10,8 @@ Cause: `Gate.end` calls `Slot.disownDraft` for any local code, and that withdraw
 
 3 of 3 in each of three orders, control 0 of 3.
 
-**Test.** `faults/client/save-passes-for-withdrawn-replacement`, an expected failure.
+**Fix.** Each piece of local code has its own draft, and only that is withdrawn when the code ends. The mirror image had the same result: a later compile withdrew the draft of the code that ran, and then broke itself. So the draft of running code now stays.
+
+**Cost.** A routine that is compiled again while its first publish waits can publish both.
+
+**Test.** `faults/client/save-passes-for-withdrawn-replacement`, which failed while it was open. Its story `survivor` is for the mirror image.
