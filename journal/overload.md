@@ -63,7 +63,7 @@ So the nodes do most of the work, and the budget only keeps a crowd from moving 
 
 ## What was tried
 
-All runs were on one machine of 32 cores, beside other work that kept its load between 35 and 150. Each ran once. The nodes' shares of a core were held by control groups.
+All runs were on one machine of 32 cores, beside other work that kept its load between 35 and 230. Each figure is of one run. The nodes' shares of a core were held by control groups.
 
 **The restart,** with 6,000 clients of 160ad050 unless it says otherwise. Without followers the nodes saved again after 15 to 19 s.
 
@@ -79,7 +79,16 @@ The first door was a wrong guess. We took pacing the loops to be enough. But on 
 
 A round can take 10 ms where threads wait for a core, and a failover brings a loop 900 followers. So we tried 64 a round. The pause below then left a storm that had not ended after 40 s, at 77%. Only urgent callers keep the 64.
 
-**The pause,** with 7,500 clients of 160ad050. At 81% of the nodes' shares, all was calm again from 20 s after the fault. At lower loads it took up to 10 s. A fetch by such a client took up to 9 s meanwhile, since it does not say that it is urgent.
+**The pause,** with 7,500 followers. The case lowers the nodes' shares from round to round, until calm followers take over 80% of them.
+
+| Clients | Door | The calm load, and when all was calm again after the pause | The case |
+| --- | --- | --- | --- |
+| 160ad050 | 16 a round | 61%: at once. 73%: 10 s. 81%: 20 s | Right |
+| 160ad050 | 64 a round | 76% and 61%: 10 s. 77%: not in 40 s | Wrong |
+| 160ad050 | As it is now | Six pauses at 64 to 79%: at once, four times 10 s, and 30 s | It found no calm load above 80%, and gave no verdict. |
+| New | As it is now | 73% and 80%: at once | Right |
+
+The last two runs shared their cores for some minutes. While two nodes were paused, the three others were over their shares. Old clients then made up to 15,000 connections a second, and new ones up to 4,300. An old client's fetch took up to 9 s, since it does not say that it is urgent. A new one's took under 1 s, and its feed once 2.4 s.
 
 **The hung disks.** The nodes stayed under 350 MB, and were calm 10 s after the disks were back.
 
@@ -104,14 +113,21 @@ The followers were the new ones in both columns, so the budget alone does not en
 
 ## What it costs
 
-A new connection passes one more thread. A follower in debt leaves a silent node 400 ms later.
+**A start.** A new connection passes one more thread. In 3,000 alternating calls of `GET /live` on new connections, on four crowded cores, the median was 0.36 ms against 0.33 at 160ad050, and the p99 4.1 against 3.2. `record-misses-the-deadlines` had a start's delay at 48 ms in the median and 79 at worst, on both.
+
+**A failover.** A follower in debt leaves a silent node 400 ms later, and a loop takes 16 followers a round. The machine was too crowded to resolve what that costs. In `failover-is-late-near-the-connection-limit`, at a load of about 60, the last follower had an entry after 2.2 s, and after 4.1 s at 160ad050. The herd's first answers took 1.5 s in the median against 1.1, while urgent callers still shared the 16. A quiet build's slowest save took 2.5 s against 0.3, for no known cause.
+
+**An outage.** While all of five nodes are dead or refuse, a follower makes about 2.7 requests a second in place of 1.7. While all are silent, it makes at most 20 a minute in place of 25.
+
+**Old clients' fetches, starts and commands** wait among the followers while a storm lasts.
 
 ## What is left
 
 1. **Spread the heartbeats over the beats.** All go out in one burst, which takes 0.3 s at three quarters of a core. A new poll's first heartbeat can then be late, which probably caused the relapse at 76%.
-2. **One budget for the whole client.** It covers the follower and its side polls. The publisher, the candidacy and fetches still back off by themselves, and only a race heeds a named delay.
-3. **A revoked build's instances** still poll about once a second, now with jitter. Their confirmation should hold for as long as their long poll does.
-4. **Work that still grows.** A status, a scrape and a retire's pins walk all builds, and a status and a census all followers. A turn walks its channel's held polls, up to ten times a second. The replica's thread still sorts each beat's polls into channels.
-5. **`Usage.touch`** can read the store on an event loop, for a build that the node has not seen used.
-6. **Positions in the middle of an answer,** so that a broken download can go on at any node.
-7. **The limits on separate machines.** Nothing here ran at three times a calm load, on more than one machine, or with over 14,000 followers. The manual's advice on sizing still rests on the earlier run.
+2. **Pace the door by the heartbeats.** It lets 16 in for each round of a loop, even while late heartbeats drive out the followers that the node has. With old clients above three quarters of a node's time, recovery is therefore slow and has little margin.
+3. **One budget for the whole client.** It covers the follower and its side polls. The publisher, the candidacy and fetches still back off by themselves, and only a race heeds a named delay.
+4. **A revoked build's instances** still poll about once a second, now with jitter. Their confirmation should hold for as long as their long poll does.
+5. **Work that still grows.** A status, a scrape and a retire's pins walk all builds, and a status and a census all followers. A turn walks its channel's held polls, up to ten times a second. The replica's thread still sorts each beat's polls into channels.
+6. **`Usage.touch`** can read the store on an event loop, for a build that the node has not seen used.
+7. **Positions in the middle of an answer,** so that a broken download can go on at any node.
+8. **The limits on separate machines.** Nothing here ran at three times a calm load, on more than one machine, or with over 14,000 followers. The manual's advice on sizing still rests on the earlier run.

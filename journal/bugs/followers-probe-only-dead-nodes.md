@@ -6,7 +6,7 @@
 
 **Cause.** After three failures a round asked two nodes, whatever the size of the cluster. That limit also held only for nodes that failed, and not for silent ones.
 
-**Fix.** A round may always ask one node more than a minority. Any further one takes a token of the `Budget`, whether the others have failed or are silent.
+**Fix.** A round may always ask one node more than a minority. Any further one takes a token of the `Budget`, or three if the last node is silent.
 
 **Cost.** While all of five nodes are dead or refuse, a follower makes about 2.7 requests a second in place of 1.7. While all are silent it makes fewer than before.
 
