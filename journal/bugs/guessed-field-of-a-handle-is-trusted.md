@@ -4,7 +4,7 @@
 
 **Shows as.** A service searches a handle for its bound argument, and overwrites that through `Unsafe`. Shared code keeps the old one.
 
-**Cause.** The hooks hear only a question that names a `Field` or a setter. They miss a guess, JNI's `GetFieldID`, and a question by name to the internal `Unsafe`, which the JDK itself asks about folded fields.
+**Cause.** The hooks hear only a question that names a `Field` or a setter. They miss a guess, an id from JVMTI's `GetClassFields`, and a question by name to the internal `Unsafe`, which the JDK itself asks about folded fields.
 
 **Tried.** A model tester gave [the hook on stores into statics](../patches/stores-into-any-object.patch) every object. The table counts the runs, of three, that kept the old value.
 
@@ -15,7 +15,7 @@
 
 So the hook does what the case asks and leaves its kind open, and it was left out. Its cost did not show in one noisy timing.
 
-**Not tried.** The rest of that design. C2's code for each of a library's stores would have to test for every class of the JDK's with a folded field, which slows ordinary serializers. JNI's nine setters need hooks too. The JDK itself stores into some folded fields, such as a handle's form, so the hook would have to know its caller.
+**Not tried.** The rest of that design. C2's code for each of a library's stores would have to test for every class of the JDK's with a folded field, which slows ordinary serializers. [JNI's own questions](field-of-a-handle-is-set-through-jni.md) are heard now. The JDK itself stores into some folded fields, such as a handle's form, so the hook would have to know its caller.
 
 **Test.** `faults/claims/guessed-field-of-a-handle-is-trusted`, which is expected to fail.
 **Breaks** B1, J1, as plain `java` does once its code is hot. It takes a service that writes into the JDK's private fields of a handle, and finds them without reflection.

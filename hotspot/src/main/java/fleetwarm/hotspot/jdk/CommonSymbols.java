@@ -192,6 +192,8 @@ public class CommonSymbols {
   public static final String INSTANCE_KLASS_COMPUTE_MODIFIER_FLAGS =
       "_ZNK13InstanceKlass22compute_modifier_flagsEv";
   public static final String INSTANCE_KLASS_FIELD = "_ZNK13InstanceKlass5fieldEi";
+  public static final String INSTANCE_KLASS_FIND_FIELD =
+      "_ZNK13InstanceKlass10find_fieldEP6SymbolS1_bP15fieldDescriptor";
   public static final String INSTANCE_KLASS_LINK_CLASS =
       "_ZN13InstanceKlass10link_classEP10JavaThread";
   public static final String INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS =
@@ -211,6 +213,8 @@ public class CommonSymbols {
   public static final String JNI_HANDLES_MAKE_LOCAL = "_ZN10JNIHandles10make_localEP7oopDesc";
   public static final String JNI_HANDLES_RESOLVE_EXTERNAL_GUARD =
       "_ZN10JNIHandles22resolve_external_guardEP8_jobject";
+  public static final String JNI_FROM_REFLECTED_FIELD = "jni_FromReflectedField";
+  public static final String JNI_GET_FIELD_ID = "jni_GetFieldID";
   public static final String JNI_IS_INSTANCE_OF = "jni_IsInstanceOf";
   public static final String JNI_NEW_GLOBAL_REF = "jni_NewGlobalRef";
   public static final String JNI_NEW_OBJECT_ARRAY = "jni_NewObjectArray";

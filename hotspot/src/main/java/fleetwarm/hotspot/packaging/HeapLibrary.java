@@ -16,10 +16,10 @@ import java.nio.file.Path;
  * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
- * service. It also takes {@link QuestionNotes}, keeps a {@link MappingWatch}, sets a {@link
- * ClassBase}, and has {@link WideStacks} if its option is {@code stacks}. It does nothing in a JVM
- * that it does not know, or with no option, which means that the launcher has not named it and no
- * agent would hide the room.
+ * service. It also takes {@link QuestionNotes}, marks {@link FieldIds}, keeps a {@link
+ * MappingWatch}, sets a {@link ClassBase}, and has {@link WideStacks} if its option is {@code
+ * stacks}. It does nothing in a JVM that it does not know, or with no option, which means that the
+ * launcher has not named it and no agent would hide the room.
  */
 public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
@@ -57,12 +57,14 @@ public final class HeapLibrary {
     int hook = heap.library.addHidden(heap.createLargerHeap());
     int widenStacks = new WideStacks(heap.library, heap.symbols).export();
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
+    int markIds = new FieldIds(heap.library, heap.symbols).export();
     int spareClasses = new SparedClasses(heap.library, heap.symbols).export();
     int watchMappings = new MappingWatch(heap.library, heap.symbols).export();
     int baseClasses = new ClassBase(heap.library, heap.symbols).export();
     heap.library.add(
         "Agent_OnLoad",
-        heap.onLoad(hook, widenStacks, noteQuestions, spareClasses, watchMappings, baseClasses));
+        heap.onLoad(
+            hook, widenStacks, noteQuestions, markIds, spareClasses, watchMappings, baseClasses));
     heap.library.add("fleetwarm_is_cramped", heap.tellIfCramped());
     heap.limits.export();
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));

@@ -47,6 +47,10 @@ final class JvmSymbols {
     FIND_BY_MEMBER(Unexported.MHN_STATIC_FIELD_OFFSET),
     FIND_IN_OBJECTS_BY_FIELD(Unexported.UNSAFE_OBJECT_FIELD_OFFSET0),
     FIND_IN_OBJECTS_BY_MEMBER(Unexported.MHN_OBJECT_FIELD_OFFSET),
+    ID_BY_NAME(Unexported.JNI_GET_FIELD_ID),
+    ID_BY_FIELD(Unexported.JNI_FROM_REFLECTED_FIELD),
+    FIELD_BY_NAME(Unexported.INSTANCE_KLASS_FIND_FIELD),
+    FIELD_BY_INDEX(Unexported.INSTANCE_KLASS_FIELD),
     CLASSES_LOADER(Unexported.CLASS_CLASS_LOADER_OFFSET),
     GET_REFERENCE(Unexported.UNSAFE_GET_REFERENCE),
     TOOL_FUNCTIONS(Unexported.JVMTI_INTERFACE),
@@ -86,9 +90,6 @@ final class JvmSymbols {
           Needed.CHOOSE_CLASS_BASE,
           Needed.SET_CLASS_BASE,
           Needed.CLASS_BASE);
-
-  /** The calls that are redirected come early in their functions. */
-  private static final int SEARCHED_BYTES = 1024;
 
   private static final int CALL = 0xE8;
   private static final int CALL_BYTES = 5;
@@ -204,10 +205,10 @@ final class JvmSymbols {
   /** Has a function's first call of another go to the hook. It jumps if that cannot be done. */
   void redirect(Procedure p, Needed caller, Needed original, int hook, Label failed) {
     Word next = p.add(addressOf(p, caller), CALL_BYTES);
-    Word end = p.add(next, SEARCHED_BYTES);
+    Word end = endOf(p, caller);
     Label search = p.here();
     p.set(next, p.add(next, 1));
-    p.jumpIf(next, Test.EQUAL, end, failed);
+    p.jumpIf(end, Test.BELOW, next, failed);
     p.jumpIf(p.load(next, -CALL_BYTES, 1), Test.UNEQUAL, Word.of(CALL), search);
     Word callee = p.add(next, p.withSign(p.load(next, -Integer.BYTES, Integer.BYTES)));
     p.jumpIf(callee, Test.UNEQUAL, addressOf(p, original), search);

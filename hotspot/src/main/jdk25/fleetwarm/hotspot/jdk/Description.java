@@ -52,6 +52,7 @@ public final class Description {
     public static final int CLASS_NEST_HOST = 0xF8;
     public static final int CLASS_FIELD_STATUS = 0x1D0;
     public static final int FIELD_FINAL_IS_WRITTEN_LATER = 4;
+    public static final int FIELD_INFO_INDEX = 0x0;
     public static final int FIELD_INFO_NAME = 0x4;
     public static final int FIELD_INFO_OFFSET = 0x8;
     public static final int FIELD_INFO_ACCESS = 0xC;
