@@ -15,9 +15,9 @@
 | Turn `OmitStackTraceInFastThrow` off | It is always right, but each frequent fault then goes through the interpreter. `frequent-fault-stays-in-the-interpreter` had a thirtieth of plain `java`'s speed. |
 | Store where a fault has really happened, and ask that | Chosen. It does not depend on who has raised a count. |
 
-**Fix.** `vm/KeptExceptions` notes each fault that the interpreter throws, by instruction and kind. C2 may throw the kept exception only there, in seeders too. Elsewhere it leaves a trap that drops the code if it recurs. The interpreter notes nothing for a null argument of `System.arraycopy` or an overflow of `Math.addExact`, so the traps of those two reasons count as faults if their action is that of a fault.
+**Fix.** `vm/KeptExceptions` notes each fault that the interpreter throws, by instruction and kind. C2 may throw the kept exception only there, in seeders too. Elsewhere it leaves a trap that drops the code if it recurs. The interpreter notes nothing for a null argument of `System.arraycopy`, a zero in `Integer.divideUnsigned` or an overflow of `Math.addExact`, so the traps of those three reasons count as faults if their action is that of a fault.
 
-**A wrong guess.** We first counted every `null_check` trap outside `aastore`, since plain `java` loses the bets of intrinsics too. But it loses them only after C2 has compiled the call. A model tester passed `int.class` during the boot alone, and the call's first `NullPointerException` was stripped: `faults/claims/primitive-class-strips-the-first-exception`.
+**A wrong guess.** We first counted every `null_check` trap outside `aastore`, since plain `java` loses the bets of intrinsics too. But it loses them only after C2 has compiled the call. A model tester passed `int.class` during the boot alone, and the call's first `NullPointerException` was stripped: `faults/claims/primitive-class-strips-the-first-exception`. We also forgot the zero divisor, so its frequent faults stayed traps: the same tester measured 155 ms against 2 for a million calls.
 
 **Cost.** Seven or eight more hooks at an instance's start, and 33 KB. Frequent faults keep their speed: 3 million calls with one fault in 64 took 3 to 7 ms in an instance and 3 to 4 ms under plain `java` 25, for `addExact`, `arraycopy` and `Array.getLength`.
 

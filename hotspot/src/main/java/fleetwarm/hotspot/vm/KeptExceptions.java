@@ -99,8 +99,8 @@ public final class KeptExceptions {
   }
 
   /**
-   * An intrinsic's null argument or overflow is a fault of its call to C2, but not to the
-   * interpreter.
+   * An intrinsic's null argument, zero divisor or overflow is a fault of its call to C2, but not to
+   * the interpreter.
    */
   private void noteTraps() {
     Procedure p = new Procedure();
@@ -109,6 +109,7 @@ public final class KeptExceptions {
     Word method = p.load(p.argument(0), "MethodData::_method");
     Word reason = p.low(p.argument(2), 4);
     p.jumpIf(reason, Test.EQUAL, reason("intrinsic"), counts);
+    p.jumpIf(reason, Test.EQUAL, reason("div0_check"), counts);
     p.jumpIf(reason, Test.UNEQUAL, reason("null_check"), done);
     p.mark(counts);
     int ofFault =
