@@ -43,7 +43,7 @@ A pin, the pinned build's traits and a twin's traits can lie on three majorities
 | The look-up at each answer, for the old one at a publish | 72, some of which are of the next row's kind too |
 | `revoke` knows releases with no name in their traits | 28 |
 
-With the fixes, one of 1,350 schedules broke a promise: a `revoke` took two programs of one bare version. A node that lacked a build's traits had told an empty main class, which hid the real one. That came from dating such builds by their first name, in this same change, and is fixed.
+With all of the fixes below, 5,000 schedules kept every promise. Before those, one of 1,350 schedules broke a promise: a `revoke` took two programs of one bare version. A node that lacked a build's traits had told an empty main class, which hid the real one. That came from dating such builds by their first name, in this same change, and is fixed.
 
 One of the next 2,000 found [code that was served before its traits were heeded](bugs/code-is-served-before-its-traits.md). That fix changed the schedules, and one then found [a late stamp](bugs/late-stamp-expires-the-newest-release.md).
 

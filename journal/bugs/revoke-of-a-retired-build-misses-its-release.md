@@ -1,9 +1,13 @@
-# A revoke of a retired build misses its release (open)
+# Revoking a retired build missed the rest of its unnamed release
 
-**Found by** a model tester, at e8a97240. At 642e7c48 a fingerprint covered no other build at all, and the manual did not say that it would.
+**Found by** a model tester, who was given [the definition of a release](../a-release-defined-once.md) to break.
 
-**Shows as.** A release with no name has builds for two heaps. An operator retires one, which takes no code out of instances, and then revokes it by its fingerprint. The command exits with 0, and a new instance with the other heap installs shared code. Without the retire it installs none.
+**Showed as.** `revoke FINGERPRINT` exited with 0, and the release's other build was still served.
 
-**Cause.** `RevokePlan.standIns` goes by the build's present notes, which the retire has dropped. The nodes still tell its former releases, but only `missedIn` reads those.
+**Cause.** A retired build has no traits, and `revoke` did not ask what it had been.
 
-**Test.** `faults/cluster/revoke-of-a-retired-build-misses-its-release`, an expected failure.
+**Fix.** It takes the release from what the nodes keep of the retire. Nodes of 160ad050 kept none for a build with no name, so such a build is revoked alone.
+
+**Test.** `faults/cluster/revoke-of-a-retired-build-misses-its-release`, which failed before the fix.
+
+**Cost.** None.

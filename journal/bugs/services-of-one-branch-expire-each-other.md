@@ -1,9 +1,13 @@
-# Services of one branch expire each other (open)
+# Two programs under one launcher and one branch expired each other
 
-**Found by** a model tester, at e8a97240. 642e7c48 has it too.
+**Found by** a model tester, who was given [the definition of a release](../a-release-defined-once.md) to break.
 
-**Shows as.** Two programs have Tomcat's main class and different code, and both are named `main`. `expire` retires the only build of the one that was seeded first, exits with 0, and gives no warning. It does so for two services with the fleet key, and for a server and a worker with one service's key. With the fleet key and the names `pay-1.0` and `ledger-1.0`, both stay.
+**Showed as.** Both ran under Tomcat's main class with the name `main`, and `expire` dropped one's only build.
 
-**Cause.** `Lineages` takes each stem that is not empty for a service's name, and a name with no version is its own stem. `revoke` asks `BuildName.namesAService`, and refuses the same two builds.
+**Cause.** Expiry took any name for a service's, where `revoke` asks whether it names one.
 
-**Test.** `faults/cluster/services-of-one-branch-expire-each-other`, an expected failure. Its programs only borrow the name of Tomcat's class.
+**Fix.** A launcher's builds compete only under a name that does. Others are kept, with the warning.
+
+**Test.** `faults/cluster/services-of-one-branch-expire-each-other`, which failed before the fix.
+
+**Cost.** A launcher's builds that are all named `pay` no longer expire.

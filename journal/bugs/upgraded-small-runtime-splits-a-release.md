@@ -1,11 +1,13 @@
-# An upgrade of the small runtime splits a release (open)
+# An upgrade of the small runtime split a release in two
 
-**Found by** a model tester, at e8a97240. 642e7c48 has both halves too.
+**Found by** a model tester, who was given [the definition of a release](../a-release-defined-once.md) to break.
 
-**Shows as.** `pay-1.0` is seeded on the small runtime of 160ad050. After an upgrade, `pay-2.0` is seeded, and then `pay-1.0` again for a rollback. `expire` retires `pay-2.0`, which is the newest release. It stays if all three ran on the new runtime.
+**Showed as.** After a rollback, `expire` dropped the newest release. `revoke NAME` missed a later build on the runtime of 160ad050.
 
-`revoke till-1.0` also exits with 0 for a build of the new runtime, and a later build of that release on 160ad050 is not revoked. The other order is covered.
+**Cause.** That runtime tells no digest of its code, so its builds go by their name, and today's go by code and name.
 
-**Cause.** The earlier runtime tells no digest, so the key of its build is the bare name. The later one's key is the code and the name. `Newest.debuts` joins only equal keys, so the rollback looks like a new release. The earlier build looks up only the bare name's stand-in, which `revoke` has not written.
+**Fix.** Expiry takes a build with no digest for one of any release with its name, also after a retire. `revoke` of a name with a version also revokes that program's builds of the name that tell no digest.
 
-**Test.** `faults/cluster/upgraded-small-runtime-splits-a-release`, an expected failure.
+**Test.** `faults/cluster/upgraded-small-runtime-splits-a-release`, which failed before the fix.
+
+**Cost.** One more stand-in for each such revocation. A name with no version still links no such builds.

@@ -9,8 +9,10 @@ import fleetwarm.protocol.Scope;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -20,11 +22,8 @@ import java.util.regex.Pattern;
  * their names put such builds together.
  */
 final class Lineages {
-  private record Lineage(String owner, String program, String stem) {
-    boolean isKnown() {
-      return !stem.isEmpty() || isToldByKey(owner, program);
-    }
-  }
+  /** {@code isKnown} says whether the rest surely tells one program of one service. */
+  private record Lineage(String owner, String program, String stem, boolean isKnown) {}
 
   private static final Pattern LIKE_A_VERSION = Pattern.compile("[-_:@ ]v?\\d[^/]*$");
 
@@ -122,19 +121,20 @@ final class Lineages {
   private static List<Lineage> lineagesOf(Build build) {
     String owner = Scope.ownerOf(build.fingerprint());
     List<String> names = build.notes().names();
-    List<String> stems =
-        names.isEmpty() ? List.of("") : names.stream().map(BuildName::stemOf).distinct().toList();
-    List<Lineage> lineages = new ArrayList<>();
+    Set<Lineage> lineages = new LinkedHashSet<>();
     for (String program : programsOf(build)) {
-      for (String stem : isToldByKey(owner, program) ? List.of("") : stems) {
-        lineages.add(new Lineage(owner, program, stem));
+      boolean isLauncher = Launchers.include(program);
+      if (!owner.isEmpty() && !isLauncher) {
+        lineages.add(new Lineage(owner, program, "", /* isKnown= */ true));
+        continue;
+      }
+      for (String name : names.isEmpty() ? List.of("") : names) {
+        String stem = BuildName.stemOf(name);
+        boolean isKnown = isLauncher ? BuildName.namesAService(name) : !stem.isEmpty();
+        lineages.add(new Lineage(owner, program, stem, isKnown));
       }
     }
-    return lineages;
-  }
-
-  private static boolean isToldByKey(String owner, String program) {
-    return !owner.isEmpty() && !Launchers.include(program);
+    return List.copyOf(lineages);
   }
 
   private List<Build> holdersOf(Lineage lineage) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Finds the builds that may be their service's newest, by the order in which the nodes have stamped
@@ -134,26 +135,31 @@ final class Newest {
     return last;
   }
 
+  /** A build that tells no digest of its code may be of any release with its name. */
   private static Map<Hash, Debut> debuts(List<Build> builds, ToLongFunction<Build> savedAt) {
     Map<Hash, Debut> debuts = new HashMap<>();
     Map<String, Debut> ofReleases = new HashMap<>();
+    Map<String, Debut> ofNames = new HashMap<>();
     for (Build build : builds) {
       boolean hasReturned = build.epoch() > 0 || build.notes().order(Milestone.RETURNED) > 0;
       Debut own = new Debut(savedAt.applyAsLong(build), hasReturned);
+      Release release = Release.of(build);
       debuts.put(build.fingerprint(), own);
-      releasesOf(build).forEach(release -> ofReleases.merge(release, own, Debut::and));
+      owned(build, release.keys()).forEach(key -> ofReleases.merge(key, own, Debut::and));
+      owned(build, release.bareNames()).forEach(name -> ofNames.merge(name, own, Debut::and));
     }
     for (Build build : builds) {
-      for (String release : releasesOf(build)) {
-        debuts.merge(build.fingerprint(), requireNonNull(ofReleases.get(release)), Debut::and);
-      }
+      Release release = Release.of(build);
+      Map<String, Debut> ofKin = release.code().isEmpty() ? ofNames : ofReleases;
+      Stream.concat(owned(build, release.keys()), owned(build, release.bareNames()))
+          .flatMap(key -> Stream.ofNullable(ofKin.get(key)))
+          .forEach(debut -> debuts.merge(build.fingerprint(), debut, Debut::and));
     }
     return debuts;
   }
 
-  private static List<String> releasesOf(Build build) {
-    String owner = Scope.ownerOf(build.fingerprint());
-    return Release.of(build).keys().stream().map(owner::concat).toList();
+  private static Stream<String> owned(Build build, List<String> keys) {
+    return keys.stream().map(Scope.ownerOf(build.fingerprint())::concat);
   }
 
   private static List<Hash> last(List<Build> builds, Milestone milestone) {

@@ -7,6 +7,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Scope;
+import fleetwarm.protocol.Traits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +57,13 @@ record RevokePlan(String wanted, List<Build> builds) {
 
   /** Only a fingerprint can mean a release that has no name. */
   private List<String> keysMeantIn(Build build) {
-    return Release.of(build).keysNamed(isNamed(build) ? wanted : "");
+    if (isNamed(build)) {
+      return Release.of(build).keysNamed(wanted);
+    }
+    Stream<String> beforeARetire =
+        build.notes().formerReleases().stream()
+            .filter(key -> !key.isEmpty() && !Traits.isNamed(key));
+    return Stream.concat(Release.of(build).keysNamed("").stream(), beforeARetire).toList();
   }
 
   private boolean isNamed(Build build) {

@@ -30,6 +30,9 @@ final class RetiredReleases {
   /** A kind of note that no pack has. With a fingerprint, it lists that build's releases. */
   private static final String ROUTINE = "\0note RETIRED ";
 
+  /** A build that tells no digest of its code may be of any release with its name. */
+  private static final String NAMES = ROUTINE + "names";
+
   /** What earlier releases stored for a build whose fingerprint holds no name. */
   private static final String UNNAMED = "\1";
 
@@ -51,6 +54,7 @@ final class RetiredReleases {
       put(store, book, ROUTINE, key);
       put(store, book, ROUTINE + fingerprint, key);
     }
+    release.bareNames().forEach(name -> put(store, book, NAMES, name));
     if (!release.isNameInFingerprint()) {
       put(store, book, ROUTINE, release.code());
       put(store, book, ROUTINE + fingerprint, "");
@@ -87,11 +91,13 @@ final class RetiredReleases {
   /** A build whose fingerprint holds no name has left its code, whatever its names were. */
   private static boolean hasReturned(BuildRecord build, BuildId book, Shelf shelf) {
     Release release = build.release();
-    return Stream.concat(release.keys().stream(), Stream.of(release.code()))
+    String routine = release.code().isEmpty() ? NAMES : ROUTINE;
+    return Stream.of(release.keys(), release.bareNames(), List.of(release.code()))
+        .flatMap(List::stream)
         .filter(key -> !key.isEmpty())
         .anyMatch(
             key ->
-                shelf.entryBytes(book, entryOf(book, ROUTINE, chunkOf(key)).name()) != null
+                shelf.entryBytes(book, entryOf(book, routine, chunkOf(key)).name()) != null
                     || shelf.note(ownNote(build.fingerprint(), key)) != null);
   }
 

@@ -30,11 +30,13 @@ public final class Release {
   private final List<String> names;
   private final List<String> bareNames;
   private final List<String> keys;
+  private final List<String> programs;
 
   private Release(Hash build, boolean hasCode, BuildNotes notes) {
     this.build = build;
     this.hasCode = hasCode;
     owner = Scope.ownerOf(build);
+    programs = notes.programs().stream().filter(main -> !main.isEmpty()).toList();
     String told = notes.code();
     isNameInFingerprint = Traits.isNamed(told);
     if (isNameInFingerprint) {
@@ -47,10 +49,7 @@ public final class Release {
     bareNames =
         isNameInFingerprint
             ? names
-            : notes.names().stream()
-                .filter(name -> BuildName.hasVersion(name) && tellsService(build, name))
-                .map(Traits::releaseNamed)
-                .toList();
+            : notes.names().stream().filter(this::standsForCode).map(Traits::releaseNamed).toList();
     if (told.isEmpty()) {
       keys = bareNames;
     } else {
@@ -65,6 +64,10 @@ public final class Release {
   /** Whether a build of this name can be of only one service, by its key or by that name. */
   public static boolean tellsService(Hash build, String name) {
     return !Scope.ownerOf(build).isEmpty() || BuildName.namesAService(name);
+  }
+
+  private boolean standsForCode(String name) {
+    return BuildName.hasVersion(name) && tellsService(build, name);
   }
 
   /** The same for the builds of one release. A build whose release is not known has its own. */
@@ -82,10 +85,22 @@ public final class Release {
    * that was revoked while its code was not known.
    */
   public List<Hash> standIns() {
-    return Stream.concat(keys.stream(), bareNames.stream())
+    Stream<String> undigested =
+        code.isEmpty() ? keys.stream().flatMap(this::undigested) : Stream.of();
+    return Stream.concat(Stream.concat(keys.stream(), bareNames.stream()), undigested)
         .distinct()
         .map(key -> StandIns.of(build, key))
         .toList();
+  }
+
+  /** The keys of a program's builds with this name that tell no digest, as up to 160ad050. */
+  private Stream<String> undigested(String bareName) {
+    return programs.stream().map(main -> "program " + main + bareName);
+  }
+
+  /** The keys that the build would have, if it had told no digest of its code. */
+  public List<String> bareNames() {
+    return bareNames;
   }
 
   /** The digest of the build's code, or the empty string. */
@@ -98,11 +113,19 @@ public final class Release {
     return isNameInFingerprint;
   }
 
-  /** The key that has this name, if that is known. The empty string means no name. */
+  /**
+   * The keys to revoke for its release of this name; none if that is not known. The empty string
+   * means no name.
+   */
   public List<String> keysNamed(String name) {
-    return name.isEmpty()
-        ? keys.stream().filter(key -> names.isEmpty()).toList()
-        : keys.stream().filter(key -> key.endsWith(Traits.releaseNamed(name))).toList();
+    if (name.isEmpty()) {
+      return names.isEmpty() ? keys : List.of();
+    }
+    String bare = Traits.releaseNamed(name);
+    return Stream.concat(
+            keys.stream().filter(key -> key.endsWith(bare)),
+            !code.isEmpty() && standsForCode(name) ? undigested(bare) : Stream.of())
+        .toList();
   }
 
   /** Whether the build has no code yet, and so may be of any release with its name. */
