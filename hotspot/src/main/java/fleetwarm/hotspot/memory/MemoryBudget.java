@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.memory;
 
-import fleetwarm.hotspot.vm.VmFlags;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +31,9 @@ public final class MemoryBudget {
   /** What a service is taken to need yet outside its heap, for classes, code and compiles. */
   private static final long GROWTH_BYTES = 192 << 20;
 
+  /** For the largest of C2's compiles, which a seeder puts off. */
+  private static final long COMPILE_BYTES = 64 << 20;
+
   /** With less room, all that can be given back is. */
   private static final long TIGHT_BYTES = 48 << 20;
 
@@ -40,7 +42,7 @@ public final class MemoryBudget {
 
   private static final long LEAST_PAUSE_NS = 20_000_000;
 
-  /** The heap's limit, its size, and the part of that which is surely resident, in bytes. */
+  /** The heap's limit, its size, and the part of that which is resident, in bytes. */
   record Heap(long most, long size, long touched) {}
 
   private final Supplier<MemoryLimit.Reading> limit;
@@ -84,21 +86,8 @@ public final class MemoryBudget {
     long share = now.limit() / use.parts;
     if (use == Use.SEEDING) {
       // A heap is touched up to its size sooner or later, even if that leaves less than a tenth.
-      share = Math.min(share, takenBytes + besideHeap(now.room()) - TIGHT_BYTES);
+      share = Math.min(share, takenBytes + besideHeap(now.room()) - COMPILE_BYTES);
     }
     return Math.max(share, takenBytes + sure / 2);
-  }
-
-  private static final class OwnHeap implements Supplier<Heap> {
-    private final Runtime runtime = Runtime.getRuntime();
-    private final boolean isPreTouched = VmFlags.isOn("AlwaysPreTouch");
-    private long mostUsed;
-
-    @Override
-    public synchronized Heap get() {
-      long size = runtime.totalMemory();
-      mostUsed = Math.min(size, Math.max(mostUsed, size - runtime.freeMemory()));
-      return new Heap(runtime.maxMemory(), size, isPreTouched ? size : mostUsed);
-    }
   }
 }

@@ -59,8 +59,7 @@ final class CompileReader implements Runnable {
   /** With so many compiled methods gone, it is worth a new session to forget their classes. */
   private static final int MANY_UNLOADED = 1000;
 
-  /** It asks the budget again when it keeps so much more. */
-  private static final long STEP_BYTES = 1 << 20;
+  private static final long BUDGET_NS = 250_000_000;
 
   final Heir heir;
   final ProfileWriter profileWriter;
@@ -107,7 +106,8 @@ final class CompileReader implements Runnable {
   private int unloaded;
   private long trips;
   private long codeBytes;
-  private long askAtBytes = STEP_BYTES;
+  private long askedNs = System.nanoTime() - BUDGET_NS;
+  private boolean isThrifty;
   private long nextCount = COMPILES_BETWEEN_COUNTS;
   private long proxiesNs = System.nanoTime();
 
@@ -285,14 +285,14 @@ final class CompileReader implements Runnable {
 
   /** Short of room, it profiles and compiles only what plain {@code java} would. */
   private void keepBudget(Profiling profiling) {
-    // Plain java has about a third of both. See journal/one-owner-for-memory.md.
-    long keptBytes = (profiling.bytes() + codeBytes) / 3 * 2;
-    if (keptBytes < askAtBytes) {
+    if (isThrifty || stage == Stage.DONE || System.nanoTime() - askedNs < BUDGET_NS) {
       return;
     }
-    askAtBytes = keptBytes + STEP_BYTES;
-    if (askAtBytes > setup.budget().allowance(MemoryBudget.Use.SEEDING, keptBytes)) {
-      askAtBytes = Long.MAX_VALUE;
+    askedNs = System.nanoTime();
+    // Plain java has about a third of both. See journal/one-owner-for-memory.md.
+    long keptBytes = (profiling.bytes() + codeBytes) / 3 * 2;
+    if (keptBytes > setup.budget().allowance(MemoryBudget.Use.SEEDING, keptBytes)) {
+      isThrifty = true;
       profiling.workAsUsual();
       plan.leaveOutLukewarm();
       setup

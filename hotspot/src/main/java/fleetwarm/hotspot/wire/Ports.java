@@ -9,7 +9,7 @@ import java.util.BitSet;
  * the end of the process would close it, so one that another process shares stays open there.
  *
  * <p>Its descriptor gets a socket on which nothing ever comes. So the number is not used again, and
- * a native thread, which cannot be suspended, meets no error.
+ * a native thread, which cannot be suspended, just waits on.
  */
 public final class Ports {
   // System calls, and their constants.
