@@ -63,6 +63,7 @@ A seeder cannot measure what plain `java` would have had. It counts two thirds o
 | WireMock, warm | 188, 200 | 141, 147 |
 | Shop, a seeder with `MaxRAMPercentage=75` | 512 with the serial collector; 1,024 with G1 | 423 with 8,331 entries; 509 with all 14,280 |
 | WireMock with `--seed`, which stopped | 200 | 177 |
+| Keycloak with `--auto-seed` | 450; 590 | 409, and did not bid; 537, and stopped after 4,696 entries |
 
 Side by side with the old version, three times, Keycloak's start and 2,400 requests took 17.9 to 20.2 s against 18.9 to 20.4. Checks took 1.7 to 1.8 s against 1.5 to 1.8.
 
