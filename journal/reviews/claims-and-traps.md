@@ -9,7 +9,7 @@ A model that wrote none of them read 44dd3ee4, d66738fd, 079ca20a, 7fc453e1, 283
 | [`full-heap-drops-a-frame-without-a-handler`](../bugs/full-heap-drops-a-frame-without-a-handler.md) | Both | Wrong too | A lock stays held, if the method that takes it has no handler. |
 | [`primitive-class-strips-the-first-exception`](../bugs/primitive-class-strips-the-first-exception.md) | Both | Wrong too | A first exception has no message. 283137fb fixed it. |
 | [`intrinsic-skips-a-callee-behind-a-handle`](../bugs/intrinsic-skips-a-callee-behind-a-handle.md) | Both | Wrong too | A woven method is skipped. |
-| [`unsigned-division-by-zero-stays-a-trap`](../bugs/unsigned-division-by-zero-stays-a-trap.md) | Both | Right | A loop is 75 times slower. |
+| [`unsigned-division-by-zero-stays-a-trap`](../bugs/unsigned-division-by-zero-stays-a-trap.md) | Both | Right | A loop is 75 times slower. 7f69969c fixed it. |
 
 *Before* was run on JDK 25 only.
 
