@@ -28,7 +28,7 @@ A release is one owner's code under one name, or under none. `Release` derives i
 
 A read waits only for its own build's entries, so a stand-in could lag behind it. A revocation's name follows from its fingerprint, so a node now stores it on reading that name.
 
-A pin, the pinned build's traits and a twin's traits can lie on three majorities with no node in common. So a node takes a pin only after it has pulled all of that build, and then two majorities are enough. A node that finds a twin's pin pulls that twin before it says so, or a `retire` just after an `unpin` would fail.
+A pin, the pinned build's traits and a twin's traits can lie on three majorities with no node in common. So a node takes a pin only after it has pulled all of that build, and then two majorities are enough. Each node tells a retire the numbers of the twins' pins, and the highest counts. At first a node decided alone, which [a full one could not](bugs/full-node-keeps-an-unpinned-release.md).
 
 ## The simulation
 

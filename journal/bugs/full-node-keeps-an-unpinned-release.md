@@ -1,9 +1,13 @@
-# A full node keeps an unpinned release (open)
+# A full node kept an unpinned release from being retired
 
-**Found by** a model tester, at 283137fb. 642e7c48 does not have it.
+**Found by** a model tester. [The change that defined a release](../a-release-defined-once.md) had caused it.
 
-**Shows as.** A pinned release has two builds. One node's disk fills, and both get more code while that node is being restarted. `unpin` exits with 0, and `status` shows no pin. Yet each `retire` of the release fails with "is pinned". A release of one build is retired in the same state.
+**Showed as.** A node that had restarted on a full disk missed an `unpin`. `retire` then called both builds of that release pinned, so they could make no room.
 
-**Cause.** The node cannot catch up, so it takes no publish, and has no room to copy up to the unpins. It still has both pins. `Pins.shareIfAnyStays` asks for a complete view of the other build, is refused, and answers with a pin that outbids every other node. So each build holds the other. The node's stale pin of the build itself does no harm, as the others' higher number outbids it.
+**Cause.** A node that could not pull a twin told the twin's pin as the build's own, with a number that nothing outbids.
 
-**Test.** `faults/cluster/full-node-keeps-an-unpinned-release`, an expected failure.
+**Fix.** Each node tells the number of each twin's pin or unpin, and the tool takes the highest. For the tools of earlier releases, a node still calls the build pinned if it can make sure.
+
+**Test.** `faults/cluster/full-node-keeps-an-unpinned-release`, which failed before the fix.
+
+**Cost.** An earlier tool is not told of a twin's pin by a node that is not ready.

@@ -97,7 +97,7 @@ public record BuildNotes(List<Note> notes) {
       case PROGRAM, ROUND -> MAX_PROGRAMS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
-      case ATTACHED -> MAX_NOTES;
+      case ATTACHED, TWINS_PIN -> MAX_NOTES;
       case TRAITS, PROFILES, CANNOT_SEED -> 0;
     };
   }
@@ -120,6 +120,7 @@ public record BuildNotes(List<Note> notes) {
             || note.kind() == Note.Kind.ROUND
             || note.kind() == Note.Kind.ATTACHED
             || note.kind() == Note.Kind.FORMER_CODE
+            || note.kind() == Note.Kind.TWINS_PIN
         ? note.text()
         : note.subject();
   }
@@ -267,6 +268,12 @@ public record BuildNotes(List<Note> notes) {
 
   public boolean pinned() {
     return isSet(Note.Kind.PIN);
+  }
+
+  /** See {@link Note.Kind#TWINS_PIN}. */
+  public boolean hasAPinnedTwin() {
+    return notes.stream()
+        .anyMatch(note -> note.kind() == Note.Kind.TWINS_PIN && note.number() % 2 == 1);
   }
 
   public boolean revoked() {

@@ -72,7 +72,12 @@ public record Note(Kind kind, String text, long number) {
      */
     FORMER_CODE,
     /** See {@link BuildNotes#firstStamp}. Only a status has it. */
-    FIRST_STAMP;
+    FIRST_STAMP,
+    /**
+     * The number of a {@link #PIN} that would hold this build. The text is the fingerprint of the
+     * build that has it. Only the answer to a retire has it.
+     */
+    TWINS_PIN;
 
     /** The limit on the size of a note's text. */
     public int mostBytes() {
@@ -100,7 +105,7 @@ public record Note(Kind kind, String text, long number) {
     /** Whether a node derives it for its status, so that it is never stored. */
     public boolean isDerived() {
       return switch (this) {
-        case PROGRAM, CODE, ORDER, PROCESSOR, ROUND, FORMER_CODE, FIRST_STAMP -> true;
+        case PROGRAM, CODE, ORDER, PROCESSOR, ROUND, FORMER_CODE, FIRST_STAMP, TWINS_PIN -> true;
         default -> false;
       };
     }

@@ -120,7 +120,8 @@ public final class RetireAttempt {
         heard.stream().filter(told -> told.receipt().member().cluster() == from.cluster()).toList();
     Build build = all.stream().map(Retiring::build).reduce(Build::and).orElseThrow();
     heard.clear();
-    objection = build.notes().pinned() ? "is pinned" : objections.apply(build);
+    boolean isPinned = build.notes().pinned() || build.notes().hasAPinnedTwin();
+    objection = isPinned ? "is pinned" : objections.apply(build);
     if (!objection.isEmpty()) {
       state = State.SPARED;
     } else if (step == Step.ASK) {

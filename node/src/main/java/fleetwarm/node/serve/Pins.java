@@ -35,7 +35,7 @@ final class Pins {
   private final Shelf shelf;
   private final BuildRecords records;
   private final Readings readings;
-  private final BuildCache<Boolean> pins;
+  private final BuildCache<Long> pins;
 
   Pins(ServingContext context, BuildRecords records, Readings readings) {
     this.records = records;
@@ -44,9 +44,7 @@ final class Pins {
     shelf = context.shelf();
     pins =
         new BuildCache<>(
-            16 << 20,
-            build -> Latches.highest(shelf, build.id(), Note.Kind.PIN) % 2 == 1,
-            any -> 0);
+            16 << 20, build -> Latches.highest(shelf, build.id(), Note.Kind.PIN), any -> 0);
   }
 
   /** Goes on with a pin once this node has all that was saved of its build, and else at once. */
@@ -65,50 +63,56 @@ final class Pins {
             .anyMatch(held -> releaseOf(publish.fingerprint()).mayHold(releaseOf(held)));
   }
 
-  /** Answers a step before the vote with the build as pinned, if another build's pin holds it. */
+  /** Adds the pins that would hold the build to the answer to a step before the vote. */
   void share(Retire step, Answer told, Reply reply) {
     if (step.step().compareTo(Retire.Step.HOLD) > 0 || !(told instanceof Answer.Retiring answer)) {
       reply.answer(told);
       return;
     }
-    Hash build = answer.build().fingerprint();
     readings.run(
         reply::isAbandoned,
-        () -> holdersOf(build),
-        holders -> shareIfAnyStays(holders, answer, reply),
+        () -> twinsPinsOf(answer.build().fingerprint()),
+        twins -> confirm(twins, with(new BuildNotes(twins), answer), reply),
         reply::answer);
   }
 
-  /** This node may have yet to pull an unpin that has just succeeded. */
-  private void shareIfAnyStays(List<Hash> holders, Answer.Retiring answer, Reply reply) {
-    if (holders.isEmpty()) {
+  /**
+   * A tool of an earlier release heeds only the build's own pin. It is told of one only if this
+   * node can make sure that it has missed no unpin. Any other takes each twin's highest number.
+   */
+  private void confirm(List<Note> twins, Answer.Retiring answer, Reply reply) {
+    List<Note> left = twins.stream().dropWhile(twin -> twin.number() % 2 == 0).toList();
+    if (left.isEmpty()) {
       reply.answer(answer);
       return;
     }
-    NodeStatus.Build build = answer.build();
-    Answer pinned =
-        new Answer.Retiring(
-            answer.receipt(), answer.token(), build.with(build.notes().and(SHARED)));
+    Hash twin = Hash.parse(left.get(0).text());
     replica.completeView(
-        holders.get(0),
+        twin,
         view -> {
-          if (pins.of(shelf.build(holders.get(0)))) {
-            reply.answer(pinned);
+          if (view.isComplete() && pins.of(shelf.build(twin)) % 2 == 1) {
+            reply.answer(with(SHARED, answer));
           } else {
-            shareIfAnyStays(holders.subList(1, holders.size()), answer, reply);
+            confirm(left.subList(1, left.size()), answer, reply);
           }
         },
-        refusal -> reply.answer(pinned));
+        refusal -> reply.answer(answer));
   }
 
-  private List<Hash> holdersOf(Hash build) {
+  private static Answer.Retiring with(BuildNotes more, Answer.Retiring answer) {
+    NodeStatus.Build build = answer.build();
+    return new Answer.Retiring(
+        answer.receipt(), answer.token(), build.with(build.notes().and(more)));
+  }
+
+  private List<Note> twinsPinsOf(Hash build) {
     Release release = releaseOf(build);
     String owner = Scope.ownerOf(build);
     return shelf.builds().stream()
         .filter(other -> other.entries() > 0 && !other.id().fingerprint().equals(build))
         .filter(other -> Scope.ownerOf(other.id().fingerprint()).equals(owner))
-        .filter(other -> pins.of(other) && records.of(other).release().mayHold(release))
-        .map(other -> other.id().fingerprint())
+        .filter(other -> pins.of(other) > 0 && records.of(other).release().mayHold(release))
+        .map(other -> new Note(Note.Kind.TWINS_PIN, "" + other.id().fingerprint(), pins.of(other)))
         .toList();
   }
 
