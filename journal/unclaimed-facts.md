@@ -95,7 +95,7 @@ A woven method's digest no longer travels as an intrinsic's, because only byteco
 None of these was run. Hot plain `java` has the first four too.
 
 - **A native intrinsic that is bound anew,** as by JNI's `RegisterNatives` on `System.nanoTime`. Shared code keeps the intrinsic.
-- **What an intrinsic skips behind an interface or a handle.** `Skipped` does not follow those calls, such as the JDK's sorts of short runs, or the handles by which its digests read bytes.
+- **What an intrinsic skips between a `VarHandle` and its accessor,** such as `VarHandleGuards`. And the arithmetic behind Poly1305, if the agent that weaves it is attached later. [The other calls of interfaces and handles](bugs/intrinsic-skips-a-callee-behind-a-handle.md) are followed.
 - **A redefinition that adds a store** into a final static of a class file before version 53.
 - **The JDK's loaders are taken to delegate.** A service could define a class in one of the JDK's packages in its own loader, through reflection on `ClassLoader`.
 - **Three races within one compile and its capture:** a parameter's class that fails to load and then loads; an export that the VM has and its `Module` not yet; and a class of the JDK's that is initialized after C2 has made its view, and has a static intrinsic.

@@ -1,11 +1,13 @@
-# An intrinsic skips a woven callee behind a handle or an interface (open)
+# An intrinsic skipped a woven callee behind a handle or an interface
 
-**Found by** a model tester, from the list of [what is not proven](../unclaimed-facts.md#not-proven). 160ad050 has it too.
+**Found by** a model tester, from [the list of facts without a claim](../unclaimed-facts.md#not-proven).
 
-**Shows as.** Before their first use, an agent changes the method by which a `VarHandle` reads an `int` from bytes, and the JDK's insertion sort. An instance still installs the entries, and prints the unwoven MD5 on JDK 25 and 21. On JDK 25 it also prints the unwoven sort's result, on a processor for which C2 has that intrinsic.
+**Showed as.** Another MD5 digest and another sorted array, in an instance whose agent had woven a `VarHandle`'s accessor and `DualPivotQuicksort.insertionSort`. 160ad050 has it too.
 
-**Cause.** `capture/Skipped` passes over a call of a handle. At a call of an interface it claims only the abstract method. In both cases it goes on as if all callees were claimed.
+**Cause.** `capture/Skipped` followed only the calls whose instruction names their target.
 
-**Fix.** None was tried.
+**Fix.** We listed all calls of interfaces and handles behind the intrinsics of `java.base`, on both JDKs. `capture/IndirectCall` has the targets of all but Poly1305's. Beside another agent, C2 does without an intrinsic that has a call with an unknown target.
 
-**Test.** `faults/claims/intrinsic-skips-a-callee-behind-a-handle`, which is expected to fail.
+**Cost.** Beside an agent, shared code has no intrinsic for Poly1305, which some processors have. Its speed was not measured. In a program that runs the JDK's ciphers, digests, checksums and sorts, no other intrinsic was declined.
+
+**Test.** `faults/claims/intrinsic-skips-a-callee-behind-a-handle`.

@@ -4,6 +4,7 @@ import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Intrinsics;
 import fleetwarm.hotspot.record.Joining;
+import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.VmClass;
@@ -85,10 +86,30 @@ final class Skipped {
     }
     skipped.add(method);
     for (VmSite site : method.bytecode().sites()) {
-      if (site.isCall()
-          && !site.callsHandle()
+      if ((site.isCall() || site.callsHandle())
           && !site.leadsToThrow()
-          && !addCallees(site, method)) {
+          && !(site.callsHandle() || site.opcode == Bytecode.INVOKEINTERFACE
+              ? addTargets(site, method)
+              : addCallees(site, method))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Where it is not known what a call reaches, only a JVM without other agents can vouch for it.
+   */
+  private boolean addTargets(VmSite call, VmMethod caller) {
+    IndirectCall targets = IndirectCall.at(call, naming.vm);
+    Class<?> type = targets == null ? null : classOf(targets.holder(), caller);
+    if (targets == null || type == null) {
+      return !Jdk.isWatched();
+    }
+    VmClass holder = naming.vm.classOf(type);
+    for (int i = 0; i < holder.methodCount(); i++) {
+      VmMethod method = holder.method(i);
+      if (targets.names().contains(method.name()) && !addWithCallees(method)) {
         return false;
       }
     }
@@ -97,14 +118,12 @@ final class Skipped {
 
   /** C2 looks at each class whose method it puts in place of an abstract one. */
   private boolean addCallees(VmSite call, VmMethod caller) {
-    Class<?> named = classOf(call, caller);
+    Class<?> named = classOf(call.className(), caller);
     VmMethod callee = named == null ? null : selected(call, named);
     if (named == null || callee == null || !addWithCallees(callee)) {
       return false;
     }
-    for (int i = 0;
-        callee.isAbstract() && !named.isInterface() && i < compilation.classes().size();
-        i++) {
+    for (int i = 0; callee.isAbstract() && i < compilation.classes().size(); i++) {
       Class<?> type = compilation.classes().get(i).type();
       VmMethod chosen =
           named.isAssignableFrom(type) && type.getModule() == named.getModule()
@@ -123,8 +142,7 @@ final class Skipped {
   }
 
   /** Null if it is not loaded, and an agent could tell if we loaded it. */
-  private static @Nullable Class<?> classOf(VmSite call, VmMethod caller) {
-    String name = call.className();
+  private static @Nullable Class<?> classOf(String name, VmMethod caller) {
     if (name.startsWith("[")) {
       return Object.class;
     }
