@@ -174,7 +174,7 @@ At 160ad050, 325 fresh seeds found none of the wrong answers that testers then f
 
 | Program | What it does | What it needs |
 | --- | --- | --- |
-| Plugins | Each is in a loader of its own, may be loaded anew, and uses what its indirect supertypes declare. The consumer does so late. | Three batches in five have an archive or an AOT cache. Plain `java` and one instance do without it. |
+| Plugins | Each is in a loader of its own, may be loaded anew, and uses what its indirect supertypes declare. The consumer does so late. | Three batches in five have an archive or an AOT cache. In half of those, only the seeder's side has it. |
 | Callers | Call methods of the JDK's that have intrinsics or lie behind one, and test what a handle returns. | Two batches in five have an agent. It redefines four classes, early, late or never, and marks two with an interface as they load. The consumer's agent chooses anew. |
 | Strays | Their traffic traps the cached code, runs on in the instance's own C2, and then has its first fault. | A seeder and an instance of their own, with the JVM's default for kept exceptions |
 
@@ -191,3 +191,5 @@ The request that shows the weaving is compared only where cached code runs alone
 The first run missed the archive's fault, because the request `call` ends with `all`, and so every consumer came early.
 
 **A batch now has 10 seeds by default, and not 100.** HotSpot's verification of the heap searches a loader's list for each of its classes, so it takes the square of their number. With the new programs, five batches of 50 on four busy cores had mostly not ended after 25 minutes.
+
+**Plain `java` 21 differs from itself with an archive.** At first the oracle had no archive. In seed 210,059 an interface makes a default method abstract again. The call threw an `AbstractMethodError` without the archive, and with it ran the default method, under plain `java -Xint` too. So each oracle now has the archive of the JVMs that it judges.

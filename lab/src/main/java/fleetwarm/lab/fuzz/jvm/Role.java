@@ -7,12 +7,12 @@ import java.util.List;
 
 /** The JVMs of a batch, in the order in which they run. */
 enum Role {
+  /** Makes the archive, in a batch that has one. */
+  TRAINER(Past.PUBLISHER, Flags.UNCOMPILED),
   /** Plain java interprets the programs, because its compilers have a fault that they meet. */
   PLAIN_PUBLISHER(Past.PUBLISHER, Flags.UNCOMPILED),
   PLAIN_CONSUMER(Past.CONSUMER, Flags.UNCOMPILED),
   PLAIN_STRAYING(Past.STRAYING, Flags.UNCOMPILED),
-  /** Makes the archive, in a batch that has one. */
-  TRAINER(Past.PUBLISHER, Flags.UNCOMPILED),
   /** The seeder of an earlier release, which runs only if its profiles are to be inherited. */
   FOREBEAR(Past.SEEDER, Flags.SEEDING),
   SEEDER(Past.SEEDER, Flags.SEEDING),

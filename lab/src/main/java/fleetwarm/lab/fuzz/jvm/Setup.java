@@ -128,9 +128,9 @@ record Setup(
     return arguments;
   }
 
-  /** Plain java and one instance do without it. */
+  /** An archive can change plain java's answers. In half of the batches no consumer has it. */
   private List<String> forArchive(Role role, boolean isJdk21) {
-    if (!surroundings.hasArchive() || role == role.oracle() || role == Role.CONSUMER) {
+    if (!surroundings.hasArchive() || (role.past.consumes() && (number & 8) != 0)) {
       return List.of();
     }
     if (surroundings == Surroundings.AOT_CACHE && !isJdk21) {
