@@ -192,4 +192,4 @@ The first run missed the archive's fault, because the request `call` ends with `
 
 **A batch now has 10 seeds by default, and not 100.** HotSpot's verification of the heap searches a loader's list for each of its classes, so it takes the square of their number. With the new programs, five batches of 50 on four busy cores had mostly not ended after 25 minutes.
 
-**Plain `java` 21 differs from itself with an archive.** At first the oracle had no archive. In seed 210,059 an interface makes a default method abstract again. The call threw an `AbstractMethodError` without the archive, and with it ran the default method, under plain `java -Xint` too. So each oracle now has the archive of the JVMs that it judges.
+**Plain `java` 21 differs from itself with an archive.** At first the oracle had no archive. In seed 210,059 an interface makes a default method abstract again. The call threw an `AbstractMethodError` without the archive, and with it ran the default method, under plain `java -Xint` too. So each oracle now has the archive of the JVMs that it judges. That seed is still reported for its seeder: with the archive, plain `java`'s own compiled code throws where its interpreter does not, 107 times against none. The fuzzer has no excuse for that yet. The instances that ran only cached code were right.
