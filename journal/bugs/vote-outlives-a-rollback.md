@@ -12,3 +12,5 @@ and so no majority can have saved anything meanwhile.
 **Cost.** One note at a start with an open vote. While a vote is open, a node that has gone back alone cannot read its upgraded peers' messages, as before.
 
 **Test.** `faults/cluster/vote-outlives-a-rollback`.
+
+The case first left the votes open by a hung disk, which [no longer does that](hung-disk-leaves-a-retire-open.md). It now pauses the member, and still fails on nodes that keep unsigned votes.

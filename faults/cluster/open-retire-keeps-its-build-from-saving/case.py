@@ -1,23 +1,7 @@
-import re
 import signal
 
 from rig import FAR, Clients, Rig, case, could_not_run, fingerprint
-
-VOTE_BYTES = 118  # Only a retire's last request is longer, as it has the holds' tokens.
-
-
-class Tap:
-    """Strikes before the first vote passes."""
-
-    def __init__(self, reader, faults):
-        self.reader, self.faults, self.exception = reader, faults, reader.exception
-
-    async def read(self, most):
-        data = await self.reader.read(most)
-        length = re.search(rb"content-length: (\d+)", data, re.I)
-        if length and int(length[1]) > VOTE_BYTES and self.faults:
-            self.faults.pop()()
-        return data
+from votes import faults_before_a_vote
 
 
 def saves(r, c, build, faults, strike, mend):
@@ -38,10 +22,7 @@ def saves(r, c, build, faults, strike, mend):
 def main():
     r = Rig(3, proxies=True, disks=True)
     c = Clients(r, "128m")
-    faults = []
-    for slot in r.members:
-        way = r.routes[FAR, slot].up
-        way.pump = lambda reader, writer, pump=way.pump: pump(Tap(reader, faults), writer)
+    faults = faults_before_a_vote(r)
     print("== control: only the member's disk hangs, so it can tell the others that it has not voted")
     if not saves(r, c, "shop", faults, lambda: r.disk(2, sync_ms=-1), lambda: r.disk(2)):
         could_not_run("the control failed")

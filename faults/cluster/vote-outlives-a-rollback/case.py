@@ -4,7 +4,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import HERE, JAVA, NEAR, Clients, Rig, case, could_not_run, fingerprint
+from rig import FAR, HERE, JAVA, NEAR, Clients, Rig, case, could_not_run, fingerprint
+from votes import faults_before_a_vote
 
 
 def old_launcher():
@@ -18,19 +19,18 @@ def publish_as_old(r, old, build):
     assert said.strip() == "SAVED", said
 
 
-def trial(r, c, old, build, retire):
+def trial(r, c, old, build, faults, retire):
     """Rolls back, saves and pins, and upgrades again. Returns whether all went well."""
     new = r.cli
     assert c("publish", build, "first", 1, 100)
     time.sleep(3)
-    r.disk(2, write_errno=-1)
     if retire:
-        done = r.admin("retire", fingerprint(build))
-        print("  retire, as node 2's disk hangs:", done.returncode, done.stderr.strip().partition("); ")[2])
+        faults.append(lambda: r.send(signal.SIGSTOP, 2))
+        done = r.admin("retire", fingerprint(build), group=FAR)
+        print("  retire, as node 2 hangs before its vote:", done.returncode, done.stderr.strip().partition("); ")[2])
         if "may yet be retired" not in done.stderr:
             could_not_run("the retire did not come to its vote")
     r.kill(*r.members)
-    r.disk(2)
     r.cli = old
     r.restart(*r.members)
     publish_as_old(r, old, build)
@@ -59,13 +59,14 @@ def trial(r, c, old, build, retire):
 
 def main():
     old = old_launcher()
-    r = Rig(3, disks=True)
+    r = Rig(3, proxies=True)
+    faults = faults_before_a_vote(r)
     c = Clients(r, "128m")
     print("control, with no retire:")
-    if not trial(r, c, old, "control", False):
+    if not trial(r, c, old, "control", faults, False):
         could_not_run("the control failed")
     print("after a retire that failed:")
-    return not trial(r, c, old, "pay", True)
+    return not trial(r, c, old, "pay", faults, True)
 
 
 case(main)
