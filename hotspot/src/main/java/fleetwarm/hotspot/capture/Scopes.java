@@ -5,7 +5,6 @@ import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.record.Compilation;
-import fleetwarm.hotspot.record.KeptObjects;
 import fleetwarm.hotspot.vm.Unsigned5;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmSite;
@@ -97,15 +96,11 @@ final class Scopes {
     return methods;
   }
 
-  /** Tells whether a method that cleans up is under way anywhere that C2 has removed an object. */
-  boolean risksHandlers() {
+  /** Tells whether going back to the interpreter would anywhere have to make an object. */
+  boolean hasRemovedObjects() {
     for (int row = 0; row < rows(); row++) {
       if (table.getInt(firstRow + row * PC_BYTES + PC_OBJECTS) != 0) {
-        for (VmMethod method : underWayAt(row)) {
-          if (KeptObjects.cleansUp(method)) {
-            return true;
-          }
-        }
+        return true;
       }
     }
     return false;

@@ -32,12 +32,10 @@ final class FailedAllocations {
 
   private final Word failures = Word.of(Raw.allocate(Integer.BYTES));
   private final long rowOfCall = rowOfCall();
-  private final long restoreObjects = RemovedObjects.restorer();
 
   private FailedAllocations() {}
 
   static void watch(Detours detours) {
-    RemovedObjects.watch(detours);
     FailedAllocations hooks = new FailedAllocations();
     for (String hook : List.of(Hook.SLOW_OBJECTS, Hook.SLOW_PRIMITIVES, Hook.SLOW_UNZEROED)) {
       detours.redirect(hook, hooks.allocating(Detours.callee(hook), 2));
@@ -48,8 +46,6 @@ final class FailedAllocations {
   private long allocating(long original, int threadAt) {
     Procedure p = new Procedure();
     Label usual = p.label();
-    Label unreported = p.label();
-    Label hasRemovedObjects = p.label();
     Label done = p.label();
     Word thread = p.argument(threadAt);
     Word frame = callersFrame(p, thread);
@@ -57,28 +53,18 @@ final class FailedAllocations {
     p.jumpIfZero(row, usual);
     Word flags = p.load(row, "PcDesc::_flags", 4);
     p.jumpIfZero(p.and(flags, VmTables.constant("PcDesc::PCDESC_reexecute")), usual);
-    Word removed = p.load(row, "PcDesc::_obj_decode_offset", 4);
-    p.jumpUnlessZero(removed, unreported);
     p.jumpIf(p.load(failures, 0, Integer.BYTES), Test.NOT_BELOW, MOST_SECOND_TRIES, usual);
-    p.mark(unreported);
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ONE, 1);
     Word object = p.call(original, p.argument(0), p.argument(1), p.argument(2));
     p.jumpIfZero(p.load(thread, EXCEPTION), done);
     p.store(thread, EXCEPTION, Word.ZERO);
     p.increase(failures, 0, 1);
     OverheadLimit.liftForNextCollection(p);
-    p.jumpUnlessZero(removed, hasRemovedObjects);
     p.call(Unexported.OPTO_RUNTIME_DEOPTIMIZE_CALLER_FRAME, thread);
     p.mark(done);
     p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.give(object);
 
-    p.mark(hasRemovedObjects);
-    Word hadRoom = p.call(restoreObjects, thread, frame);
-    OverheadLimit.liftForNextCollection(p);
-    p.jumpUnlessZero(hadRoom, done);
-    // With no room for them, the allocation fails once more and throws from here.
-    p.store(thread, Unpublished.THREAD_FAILS_UNREPORTED, Word.ZERO, 1);
     p.mark(usual);
     p.passTo(original);
     return p.finish();

@@ -62,10 +62,6 @@ public class CommonHooks {
           + " _ZN11OptoRuntime18new_array_nozero_CE";
   public static final String SLOW_INSTANCE =
       "_ZN13InstanceKlass17allocate_instanceEP10JavaThread" + " _ZN11OptoRuntime14new_instance_CE";
-  public static final String REMOVED_OBJECTS =
-      "_ZN14Deoptimization15realloc_objectsEP10JavaThreadP5frameP11RegisterMapP13GrowableArrayIP10ScopeValueES1_"
-          + " _ZL21rematerialize_objects"
-          + " <_ZN14Deoptimization24fetch_unroll_info_helperE";
   public static final String COUNTER_OF_C1 =
       "_ZN12LIRGenerator28increment_event_counter_implEP12CodeEmitInfoP8ciMethod7LIR_Opriibb"
           + " _ZN12LIRGenerator23increment_event_counterE";

@@ -112,10 +112,6 @@ public class CommonSymbols {
       "_ZN7Compile14too_many_trapsEP8ciMethodiN14Deoptimization11DeoptReasonE";
   public static final String COMPILE_TOO_MANY_TRAPS_IN_ALL =
       "_ZN7Compile14too_many_trapsEN14Deoptimization11DeoptReasonEP12ciMethodData";
-  public static final String CONST_METHOD_EXCEPTION_TABLE_LENGTH =
-      "_ZNK11ConstMethod22exception_table_lengthEv";
-  public static final String CONST_METHOD_EXCEPTION_TABLE_START =
-      "_ZNK11ConstMethod21exception_table_startEv";
   public static final String CONSTANT_POOL_HANDLE_END = "_ZN18constantPoolHandleD1Ev";
   public static final String CONSTANT_POOL_METHOD_AT_IF_LOADED =
       "_ZN12ConstantPool19method_at_if_loadedERK18constantPoolHandlei";
@@ -144,10 +140,6 @@ public class CommonSymbols {
   public static final String DIRECTIVE_SET_IS_INTRINSIC_DISABLED =
       "_ZN12DirectiveSet21is_intrinsic_disabledE13vmIntrinsicID";
   public static final String DIRECTIVE_SET_SET_EXCLUDE = "_ZN12DirectiveSet11set_ExcludeEPv";
-  public static final String ESCAPE_BARRIER_DEOPTIMIZE_OBJECTS =
-      "_ZN13EscapeBarrier27deoptimize_objects_internalEP10JavaThreadPl";
-  public static final String ESCAPE_BARRIER_OBJS_ARE_DEOPTIMIZED =
-      "_ZN13EscapeBarrier20objs_are_deoptimizedEP10JavaThreadPl";
   public static final String FIELD_CLAZZ_OFFSET = "_ZN23java_lang_reflect_Field13_clazz_offsetE";
   public static final String FIELD_NAME_OFFSET = "_ZN23java_lang_reflect_Field12_name_offsetE";
   public static final String FREE_HEAP = "_Z8FreeHeapPv";

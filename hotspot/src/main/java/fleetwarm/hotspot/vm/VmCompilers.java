@@ -64,12 +64,8 @@ public final class VmCompilers {
 
   /** For a hook in a compiler's thread: the method that it is compiling. */
   public static Word methodAtHand(Procedure p) {
-    return p.load(taskAtHand(p), VmTables.offset("CompileTask::_method"));
-  }
-
-  /** The same for its task. */
-  public static Word taskAtHand(Procedure p) {
     Word thread = p.call(Libjvm.symbol(Unexported.THREAD_LOCAL_STORAGE_THREAD));
-    return p.load(p.load(thread, Unpublished.COMPILER_THREAD_ENV), Unpublished.ENV_TASK);
+    Word task = p.load(p.load(thread, Unpublished.COMPILER_THREAD_ENV), Unpublished.ENV_TASK);
+    return p.load(task, VmTables.offset("CompileTask::_method"));
   }
 }
