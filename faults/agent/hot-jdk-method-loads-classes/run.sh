@@ -20,7 +20,8 @@ has_given_up() { grep -q 'the cache is away' got.err; }
 
 seed Quiet 3000000
 census "a seeder"
-warm Quiet.tally Quiet 100
+# With ten calls the JVM would ask its own C2, whose code may come first and then stays.
+warm Quiet.tally Quiet 3
 census "a warm instance"
 kill "$node"
 wait "$node"
