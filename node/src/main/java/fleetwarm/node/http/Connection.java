@@ -244,7 +244,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
 
   @Override
   public void frames(Supplier<byte[]> first, @Nullable Stretch rest) {
-    later(() -> write(OK, BYTES, socket.isOpen() ? first.get() : EMPTY, rest));
+    if (socket.eventLoop().inEventLoop()) {
+      // The supplier holds the decoded request, and the loop may read many more before its tasks.
+      byte[] made = first.get();
+      later(() -> write(OK, BYTES, made, rest));
+    } else {
+      later(() -> write(OK, BYTES, socket.isOpen() ? first.get() : EMPTY, rest));
+    }
   }
 
   @Override
