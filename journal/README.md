@@ -84,6 +84,9 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Shared code beside archives of classes](across-archives.md)
 - [What is left of the agent's time in a start](what-is-left-of-the-agent.md)
 - [Why code runs without its entry](why-code-runs-without-its-entry.md)
+- [Facts that have no claim](unclaimed-facts.md)
+- [What we change in the JVM, and who reads it](what-we-change.md)
+- [One owner for memory](one-owner-for-memory.md)
 - [Claiming only the classes that C2 has trusted](trusted-classes.md)
 
 ## Claims and sharing
@@ -140,6 +143,8 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Uses that are lost with a disk](lost-uses.md)
 - [Changing the members](changing-members.md)
 - [What a rollout costs the nodes](what-a-rollout-costs-the-nodes.md)
+- [A release, defined once](a-release-defined-once.md)
+- [Overload](overload.md)
 - [Why the feeds of 50 seeded builds were late](late-feeds.md)
 
 ## The small runtime

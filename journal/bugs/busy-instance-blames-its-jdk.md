@@ -1,4 +1,4 @@
-# An instance that is chosen to seed while C2 has a long queue gives up after a minute, and says that its JDK is not supported (open)
+# An instance that is chosen to seed while C2 has a long queue gives up after a minute, and says that its JDK is not supported
 
 **Found by** a model tester, at 160ad050.
 
@@ -10,4 +10,6 @@ Cause: `seeder/Probe.compile` waits 60 s for a task in C2's ordinary queue. HotS
 
 It showed in 2 of 2 runs, control 0 of 2.
 
-**Test.** `faults/seeder/busy-instance-blames-its-jdk`, an expected failure.
+**Fix.** The probe [goes first in C2's queue](busy-compiler-starves-the-probe.md).
+
+**Test.** `faults/seeder/busy-instance-blames-its-jdk`, which passes with that fix on JDK 25 and 21.

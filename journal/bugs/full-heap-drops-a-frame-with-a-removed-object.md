@@ -1,8 +1,8 @@
-# A full heap drops a frame that has a removed object (open)
+# A full heap drops a frame that has a removed object
 
 **Found by** a model, while it tested [the fix for such a frame's trace](trace-lacks-frames-beside-a-removed-object.md). cd585b2e has it too.
 
-**Shows as.** With a full heap, a fresh instance throws past a `catch` and a `finally`, and leaves a lock held. Fresh plain `java` fails before it takes the lock.
+**Showed as.** With a full heap, a fresh instance throws past a `catch` and a `finally`, and leaves a lock held. Fresh plain `java` fails before it takes the lock.
 
 **Cause.** No exception reached that handler in the seeder, so C2 left it to the interpreter. That needs the objects that C2 has removed. If the heap has no room for them, HotSpot drops the frame with its handlers. Any other way out of the code, such as a branch that the seeder never took, can do the same.
 
@@ -22,7 +22,7 @@ The reserve makes the bug rarer, and does not close it: any allocation can take 
 
 Hot plain `java` with `-XX:-ProfileExceptionHandlers`, which compiles every handler, held no lock in three runs of one thread. We did not give seeders that flag. It closes only one way out of the code, and an object that a cold handler passes to a call could no longer be removed.
 
-**What closes it.** With [another patch](../patches/keep-objects-under-handlers.patch), a seeder refuses code that has a removed object at a call, poll or trap under a handler, in any inlined method. It then compiles that method without escape analysis. The case passes with it on JDK 25 and 21, and the method has shared code. Few entries have such an object.
+**Two early designs.** With [another patch](../patches/keep-objects-under-handlers.patch), a seeder refuses code that has a removed object at a call, poll or trap under a handler, in any inlined method. It then compiles that method without escape analysis. The case passes with it on JDK 25 and 21, and the method has shared code. Few entries have such an object.
 
 | One seeder each, JDK 25 | Methods with an entry | With a removed object | With one under a handler |
 | --- | --- | --- | --- |
@@ -50,9 +50,24 @@ Neither patch applied to a loop with boxes or one with a plain record, whose obj
 | Shared code | 2.75 s | 102% (98 to 105) |
 | With such code refused | 3.71 s | 97% (96 to 98) |
 
-Both were left out. The first makes ordinary loops two to nine times slower, and a hand-over would cure only those with 0.8% of the time. The second costs each start a third more, for a bug that hot plain `java` keeps. It would also take entries that `removed-objects-survive-a-failed-copy` waits for.
+Both were left out at first. The first makes ordinary loops two to nine times slower, and a hand-over would cure only those with 0.8% of the time. The second costs each start a third more, for a bug that hot plain `java` keeps. It would also take entries that `removed-objects-survive-a-failed-copy` waits for.
 
-**Not tried.** Letting only a rebuild allocate until the reserve is back, and taking such code out of use meanwhile. That needs a hook and a lock in every slow allocation of each collector. A deep enough stack still has more removed objects than any reserve holds.
+**Three designs, timed side by side.** `lab compare` ran them in the small shape on a quiet AMD EPYC, with huge pages on both sides and every answer checked. Each figure is one seeder's two starts, in percent of plain `java`'s steady speed.
 
-**Test.** `faults/claims/full-heap-drops-a-frame-with-a-removed-object`, which is expected to fail.
-**Breaks** B1, J1, as plain `java` does once its code is hot. It takes a service that goes on after its heap was wholly full.
+| Seeders | Payments | Routes | Documents | Mean of the three |
+| --- | --- | --- | --- | --- |
+| As before | 105, 102, 102, 99, 105, 105 | 110, 109, 111 | 97, 98, 94 | 103.2 |
+| Keep each object that is alive in or around a method with a handler ([patch](../patches/keep-objects-near-handlers.patch)) | 98, 103, 98, 100, 102, 99 | 106, 106, 110 | 96, 100, 92 | 101.2 |
+| `-XX:-EliminateAllocations` | 98, 103, 98, 101, 101, 100 | 106, 102, 106 | 95, 100, 101 | 101.0 |
+
+The median start of payments lost 2.9, 3.0 and 3.2 s. An earlier run of these is void: it had too many JVMs for its machine, and most rows did not end in time.
+
+We chose the second design first, expecting the third to cost far more. A model tester broke it within minutes: a helper with no handler makes an object, takes a lock and meets a trap. Any work between the removed `new` and the trap is left half done, with or without a handler.
+
+**Fix.** `record/KeptObjects` lets C2 remove only an object that is alive at no call, poll or trap, and capture refuses any code that would have to make one. It is a hook, and not the flag. With the flag off, the VM no longer makes the removed objects of code that a chosen instance had compiled before. `install/RemovedObjects`, which made such objects ahead of a failed copy, is deleted.
+
+**Cost.** The third row. The fix itself removes a few more objects than that flag, and was not timed. Loops such as those above run several times slower until they are handed over, and a service with much such code will lose more than these samples. An instance's own C2 still removes objects, as hot plain `java`'s does.
+
+**Not tried.** A reserve that only a rebuild may use. It would cost no speed, but needs a lock in every slow allocation of each collector, and a deep enough stack still has more removed objects than any reserve holds.
+
+**Test.** `faults/claims/full-heap-drops-a-frame-with-a-removed-object`, `full-heap-drops-a-frame-at-a-trap` and `full-heap-drops-a-frame-without-a-handler`. Each failed without the fix.

@@ -21,3 +21,5 @@ We did not try to refuse such code. A lambda that captures and a concatenation a
 **Cost.** No entry is refused, and no code changes. An allocation that fails in a full heap is tried twice.
 
 **Test.** `faults/claims/trace-lacks-frames-beside-a-removed-object`, and `removed-objects-survive-a-failed-copy` for linked, locked and merged objects. We saw both fail without the fix.
+
+`RemovedObjects` is gone since shared code [keeps all such objects](full-heap-drops-a-frame-with-a-removed-object.md). Both cases still pass.
