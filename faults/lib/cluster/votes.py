@@ -2,7 +2,7 @@
 
 import re
 
-from rig import FAR
+from rig import FAR, could_not_run
 
 VOTE_BYTES = 118  # Only a retire's last request is longer, as it has the holds' tokens.
 
@@ -26,3 +26,16 @@ def faults_before_a_vote(r):
         way = r.routes[FAR, slot].up
         way.pump = lambda reader, writer, pump=way.pump: pump(Tap(reader, faults), writer)
     return faults
+
+
+def retire_by_halves(r, name):
+    """From the first vote on, node 2's answers no longer reach its peers, so it alone counts the votes."""
+
+    def cut():
+        for peer in 0, 1:
+            r.routes[peer, 2].down.set(cut=True)
+
+    faults_before_a_vote(r).append(cut)
+    said = r.admin("retire", name, group=FAR).stderr
+    if "the build is retired, but" not in said:
+        could_not_run("node 2 was not alone in counting the votes:", said)
