@@ -2,7 +2,9 @@
 
 [The known issues](../README.md#known-issues) list the open bugs, and [the figures](../docs/figures.md#goals) say which goals are met. This is the rest, for whoever goes on, with the most important first.
 
-**Followers can keep a cache overloaded.** With 35,000 of them on a slow network, [their reconnecting outlasted the fault](the-cache-at-a-companys-size.md#a-storm-that-feeds-itself). A longer pause alone would make every follower late after a partition. Untried: asking one node in a round once a whole round has failed, and letting starts and seeders go before followers that have nothing to fetch. A link with a limit on packets should show it on one machine. No run has had 100,000 followers.
+**The design against overload has run on one machine only.** [It ends the storms of small nodes](overload.md). The runs in which [35,000 followers kept a cache overloaded](the-cache-at-a-companys-size.md#a-storm-that-feeds-itself) have not been repeated.
+
+**"Seeded" is still inferred** from whoever is seen, and `savings` still compares windows of different times. The known issues have their cases.
 
 **A fleet's steady speed is known only to a point or two,** which on 4,000 cores is more than a rollout saves. Single starts are faster than plain `java` on most samples, but [the rollouts](where-the-time-goes.md#what-a-fleet-of-4000-gains) show neither a gain nor a loss.
 
@@ -16,7 +18,7 @@
 
 **A node's costs** are six to eighteen times the goals. [Segments](segments.md) were built, gained 30% at most, and are kept as a patch. The store has never held much more than 6 GB, where the goal is 400.
 
-**A full heap can leave a lock held,** as under hot plain `java`. [Both fixes that work](bugs/full-heap-drops-a-frame-with-a-removed-object.md) make ordinary code slower than plain `java`'s, and are kept as patches.
+**Shared code removes few objects,** [so that a full heap drops no frame](bugs/full-heap-drops-a-frame-with-a-removed-object.md). That has not been timed on the kernels, or on outside services.
 
 **The product grew** by about 4,500 lines, where it was to shrink. [Only removing documented features](a-smaller-product.md) would undo that.
 

@@ -4,7 +4,7 @@ A model that wrote none of them read each test and case of 642e7c48 that was cha
 
 ## Broken
 
-3b9eb0b4 took `retire_by_halves` out of `faults/lib/cluster/votes.py`, but `late-revocation-is-lost` still imports it. That case cannot start until the function is back.
+3b9eb0b4 took `retire_by_halves` out of `faults/lib/cluster/votes.py`, but `late-revocation-is-lost` still imports it. 10be2259 has put it back.
 
 ## Eased
 
@@ -69,3 +69,5 @@ The other passages that the reader followed have moved to the modules' pages or 
 | `literal-outlives-its-plugin` | No. The limit behind it is listed with no case. |
 | The lab's `Sandbox`, and `faults/lib/nodes.sh` | No. They still have 300 s, and no limit on readiness. |
 | `unready-nodes-miss-a-use`, `crash-forgets-a-first-use` | No. |
+
+Both promises have their wording of 160ad050 again.
