@@ -192,4 +192,17 @@ The first run missed the archive's fault, because the request `call` ends with `
 
 **A batch now has 10 seeds by default, and not 100.** HotSpot's verification of the heap searches a loader's list for each of its classes, so it takes the square of their number. With the new programs, five batches of 50 on four busy cores had mostly not ended after 25 minutes.
 
-**Plain `java` 21 differs from itself with an archive.** At first the oracle had no archive. In seed 210,059 an interface makes a default method abstract again. The call threw an `AbstractMethodError` without the archive, and with it ran the default method, under plain `java -Xint` too. So each oracle now has the archive of the JVMs that it judges. That seed is still reported for its seeder: with the archive, plain `java`'s own compiled code throws where its interpreter does not, 107 times against none. The fuzzer has no excuse for that yet. The instances that ran only cached code were right.
+**Plain `java` 21 differs from itself with an archive.** At first the oracle had no archive. In seed 210,059 an interface makes a default method abstract again. The call threw an `AbstractMethodError` without the archive, and with it returned a value, under plain `java -Xint` too. So each oracle now has the archive of the JVMs that it judges. That seed is still reported for its seeder: with the archive, plain `java`'s own compiled code throws where its interpreter does not, 107 times against none. The fuzzer has no excuse for that yet. The instances that ran only cached code were right.
+
+### The runs with these programs
+
+`fleetwarm lab fuzz --java --batch 10`, on four cores beside the checks. That is far short of 2,000 seeds, and none ran on the last compiler.
+
+| JDK | Seeds | Code | Seeds with a report |
+| --- | --- | --- | --- |
+| Temurin 25.0.3, with ZGC in two batches of five | 110,000 to 110,119 | e8a97240 | None |
+| | 120,000 to 120,149 | A draft of ee7755c6 | None |
+| conda-forge's 21 | 210,000 to 210,079 | e8a97240 | 210,059 |
+| | 220,000 to 220,079 | A draft of ee7755c6 | 220,046 and 220,077 |
+
+All three are [one fault of JDK 21 with an archive](bugs/archive-of-jdk-21-hides-a-missing-method.md). In the last, cached code shows it too.
