@@ -8,6 +8,7 @@ import fleetwarm.protocol.Hash;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -111,16 +112,28 @@ final class Archive {
   }
 
   /** Adds the digest that each file with code has once it is unpacked, alone or in its place. */
-  static void addUnpacked(File archive, Digests files, boolean placed) throws IOException {
+  static void addUnpacked(File archive, List<String> parts, Digests files, boolean placed)
+      throws IOException {
     try (CodeFile file = new CodeFile(archive);
         Entries entry = new Zip(file).entries(Hashes.PIECE_BYTES)) {
       while (entry.advance()) {
-        Hash content = isCode(entry.name()) ? ofContent(entry) : null;
+        Hash content =
+            isCode(entry.name()) && liesIn(parts, entry.name()) ? ofContent(entry) : null;
         if (content != null) {
           files.add(placed ? Hashes.placed(entry.name(), content) : content);
         }
       }
     }
+  }
+
+  /** No folders stand for the whole archive. */
+  static boolean liesIn(List<String> folders, String place) {
+    for (int i = 0; i < folders.size(); i++) {
+      if (place.startsWith(folders.get(i).concat("/"))) {
+        return true;
+      }
+    }
+    return folders.isEmpty();
   }
 
   /** Null if it is damaged, which does no harm to the other entries. */

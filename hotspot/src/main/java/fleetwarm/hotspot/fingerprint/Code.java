@@ -130,8 +130,8 @@ final class Code implements Roots {
   }
 
   @Override
-  public boolean isUnpackedArchive(File folder) throws IOException {
-    return Copy.isOfArchive(folder, launch);
+  public boolean isUnpackedArchive(File folder, List<String> parts) throws IOException {
+    return Copy.isOfArchive(folder, parts, launch);
   }
 
   /** Adds the modules that jlink has put beside the JDK's. */
@@ -275,7 +275,7 @@ final class Code implements Roots {
 
     @Override
     public boolean enters(File folder, boolean liesBesideArchive) throws IOException {
-      return !liesBesideArchive || !isUnpackedArchive(folder);
+      return !liesBesideArchive || !isUnpackedArchive(folder, List.of());
     }
 
     @Override

@@ -124,7 +124,7 @@ public final class Coverage {
     try (Digests files = new Digests()) {
       Inode inode = Inode.of(archive);
       if (inode != null && isArchiveOfARoot(archive, inode)) {
-        Archive.addUnpacked(archive, files, /* placed= */ false);
+        Archive.addUnpacked(archive, List.of(), files, /* placed= */ false);
         if (inode.isStill(archive)) {
           contents.addAll(files);
         }

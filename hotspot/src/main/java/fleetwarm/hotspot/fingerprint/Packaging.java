@@ -73,7 +73,7 @@ final class Packaging {
       File application = besideArchives.get(root.getValue());
       if (application != null && !application.equals(lastCompared)) {
         lastCompared = application;
-        isCopy = all.isUnpackedArchive(application);
+        isCopy = all.isUnpackedArchive(application, IN_A_WAR);
       }
       if (application == null || !isCopy) {
         all.beginKind(root.getKey());

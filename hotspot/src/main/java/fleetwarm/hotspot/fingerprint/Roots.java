@@ -2,6 +2,7 @@ package fleetwarm.hotspot.fingerprint;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 
 /** Takes the places where a service's code lies. Their order counts. */
 interface Roots {
@@ -14,8 +15,10 @@ interface Roots {
   /** A file, or every class, source and archive below a folder. */
   void addTree(File root) throws IOException;
 
-  /** Tells whether a folder is known to hold just the code of the archive beside it. */
-  default boolean isUnpackedArchive(File folder) throws IOException {
+  /**
+   * Tells whether these parts of a folder are known to hold just the code of the archive beside it.
+   */
+  default boolean isUnpackedArchive(File folder, List<String> parts) throws IOException {
     return false;
   }
 }

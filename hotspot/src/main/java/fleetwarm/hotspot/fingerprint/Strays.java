@@ -4,6 +4,7 @@ import fleetwarm.hotspot.vm.ClassSum;
 import java.io.File;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +119,7 @@ public final class Strays {
         if (archive != null
             && wasThere(archive)
             && !isCovered(archive)
-            && Copy.isOfArchive(step, coverage.launch)) {
+            && Copy.isOfArchive(step, List.of(), coverage.launch)) {
           return archive;
         }
       } catch (IOException e) {
