@@ -1,4 +1,4 @@
-# A zip of data in Tomcat's folder makes a restart another build (open)
+# A zip of data in Tomcat's folder makes a restart another build
 
 **Found by** a model tester, in [the review of the late fixes](../reviews/late-fixes-of-the-causes.md). It came with 085ba762: 160ad050 passes the case.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Packaging` now asks `Copy` whether the folder holds just the WAR's code. `Copy` counts every archive anywhere in the folder, whatever it holds. If the answer is no, `WEB-INF/classes` and `WEB-INF/lib` become roots beside the WAR, although they are as Tomcat wrote them.
 
-**Fix.** None was tried. For Tomcat, compare only those two folders with their parts of the WAR.
+**Fix.** Only `WEB-INF/classes` and `WEB-INF/lib` are compared with the WAR, since only those would become roots.
 
-**Test.** `faults/fingerprint/export-in-tomcats-folder-is-another-build`, an expected failure.
+**Test.** `faults/fingerprint/export-in-tomcats-folder-is-another-build`, which failed while it was open.
