@@ -115,7 +115,7 @@ The followers were the new ones in both columns, so the budget alone does not en
 
 **A start.** A new connection passes one more thread. In 3,000 alternating calls of `GET /live` on new connections, on four crowded cores, the median was 0.36 ms against 0.33 at 160ad050, and the p99 4.1 against 3.2. `record-misses-the-deadlines` had a start's delay at 48 ms in the median and 79 at worst, on both.
 
-**A failover.** A follower in debt leaves a silent node 400 ms later, and a loop takes 16 followers a round. The machine was too crowded to resolve what that costs. In `failover-is-late-near-the-connection-limit`, at a load of about 60, the last follower had an entry after 2.2 s, and after 4.1 s at 160ad050. The herd's first answers took 1.5 s in the median against 1.1, while urgent callers still shared the 16. A quiet build's slowest save took 2.5 s against 0.3, for no known cause.
+**A failover.** A follower in debt leaves a silent node 400 ms later, and a loop takes 16 followers a round. The machine was too crowded to resolve what that costs. In `failover-is-late-near-the-connection-limit`, at a load of about 60, the last follower had an entry after 2.2 s, and after 4.1 s at 160ad050. The herd's first answers took 1.5 s in the median against 1.1, while urgent callers still shared the 16. A quiet build's slowest save took 2.5 s against 0.3, for no known cause. On a quieter machine, the door as it is now gave 0.72 s to the last follower, 0.25 s to the herd's last first answer, and 0.14 s for that save. 160ad050 did not run beside it.
 
 **An outage.** While all of five nodes are dead or refuse, a follower makes about 2.7 requests a second in place of 1.7. While all are silent, it makes at most 20 a minute in place of 25.
 
