@@ -196,13 +196,15 @@ The first run missed the archive's fault, because the request `call` ends with `
 
 ### The runs with these programs
 
-`fleetwarm lab fuzz --java --batch 10`, on four cores beside the checks. That is far short of 2,000 seeds, and none ran on the last compiler.
+`fleetwarm lab fuzz --java --batch 10`, on four cores beside the checks. That is far short of 2,000 seeds. Only those of 152ca1cd ran on the compiler that keeps objects.
 
 | JDK | Seeds | Code | Seeds with a report |
 | --- | --- | --- | --- |
 | Temurin 25.0.3, with ZGC in two batches of five | 110,000 to 110,119 | e8a97240 | None |
 | | 120,000 to 120,149 | A draft of ee7755c6 | None |
+| | 300,000 to 300,119, with ZGC in one batch of four | 152ca1cd | None |
 | conda-forge's 21 | 210,000 to 210,079 | e8a97240 | 210,059 |
 | | 220,000 to 220,079 | A draft of ee7755c6 | 220,046 and 220,077 |
+| | 310,000 to 310,059 | 152ca1cd | None |
 
 All three are [one fault of JDK 21 with an archive](bugs/archive-of-jdk-21-hides-a-missing-method.md). In the last, cached code shows it too.
