@@ -70,6 +70,9 @@ final class Usage implements Uses {
     }
     if (build.bytes() == 0) {
       strays.add(new LastUse(build.id(), use.atMs));
+      if (knownMs(build.id()) > 0) {
+        learn(build.id(), use.atMs);
+      }
       return;
     }
     learn(build.id(), use.atMs);
@@ -79,10 +82,14 @@ final class Usage implements Uses {
     }
   }
 
-  /** A peer whose clock is ahead must not make a build the last used for good. */
+  /**
+   * A peer whose clock is ahead must not make a build the last used for good. Its word shows that
+   * the build exists, so the others now hear of a use here, even if this node has no room for it.
+   */
   @Override
   public synchronized void hear(LastUse use) {
-    learn(use.build(), Math.min(use.atEpochMs(), wallClock.millis()));
+    long atMs = Math.max(use.atEpochMs(), strays.atMs(use.build()));
+    learn(use.build(), Math.min(atMs, wallClock.millis()));
   }
 
   private void learn(BuildId build, long atMs) {
