@@ -17,7 +17,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The build {{ $labels.build }} of {{ $labels.service }} runs slower than plain java.
-          description: Run "fleetwarm savings" to see what that costs.
+          description: Run "fleetwarm savings" to see what that costs, and "fleetwarm reseed" for new code.
       - alert: FleetwarmServiceStartsPlain
         expr: time() - max by (service, cause) (fleetwarm_node_plain_start_timestamp_seconds) < 3600
         labels: {severity: warning}

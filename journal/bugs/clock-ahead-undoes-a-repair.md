@@ -1,13 +1,9 @@
-# If a node's clock is ahead while a slow build is seeded again, each later start is told to give up the new code (open)
+# A node's clock was ahead while a slow build was seeded again, and each later start gave up the new code
 
 **Found by** a model tester, at 160ad050.
 
-**Promise:** C21, V7. **Severity:** slow.
+**Cause.** `serve/Repairs.seeded` stored the stage with the node's wall clock, and the highest note wins. An instance that was older than that time was told to hand over, and with a time in the future every instance was.
 
-**Trigger.** Nodes are an hour ahead while a slow build is seeded again. Once their clocks are right, a fresh instance on the new code is told to hand it all over, and does.
+**Fix.** [The automatic repair is gone](../no-automatic-repair.md), so no instance is told anything. The time in a note is now only shown.
 
-**Cause, by reading.** `serve/Repairs.seeded` stores the stage with the node's wall clock, and the highest note wins. `RepairPolicy.handsOver` then compares an instance's age with a negative time.
-
-**Seen** in the one run of this script, and in one of three of an earlier form that did not wait for a report. The control passed. It takes about seven minutes on three idle cores.
-
-**Test.** `faults/cluster/clock-ahead-undoes-a-repair`, an expected failure.
+**Test.** The case waited for a repair to begin, and so cannot run. `RepairTest` ends a request with a clock that is behind the stored one, and `faults/cluster/savings-miss-a-slow-build` expects a slow build's instances to keep their code.

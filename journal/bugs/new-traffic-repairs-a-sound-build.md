@@ -1,13 +1,11 @@
-# The mix of requests changes for a whole fleet, and 'savings' calls its sound build slow and has it repaired (open)
+# The mix of requests changed for a whole fleet, and `savings` called its sound build slow
 
-**Found by** a model tester, at 160ad050.
+**Found by** a model tester, at 160ad050. The build was judged at 41 to 53% with a narrow interval, where the kernel counted 100 to 111%. It was then repaired, and its instances handed over for good.
 
-**V1, V2, V6, V12. Wrong answer of `savings`, and slow.** A sound build is called `slow`, at 41 to 53% with a narrow interval, where the kernel counts 100 to 111%. It is then repaired, and its instances hand over for good.
+**Cause.** `Meter` sent its last settled window again for as long as the JVM compiled. Controls had to compile the new paths, and warm instances did not. So `Verdict` compared the controls' old traffic with the warm ones' new. Windows of instances that differ in age also covered different times.
 
-**Trigger.** The whole fleet's mix of requests gets dearer, at the same rate. The seeder had seen both kinds.
+**Fix.** A window is sent once. A build's instances end their windows at the same times of day (`measure/Periods`), the node dates each by its own steady clock, and only windows of one period are compared (`savings/Report`). [No verdict starts a repair](../no-automatic-repair.md) any more.
 
-**Cause.** `Meter.advance` sends its last settled window again for as long as the JVM compiles. Controls must compile the new paths, and warm instances need not. So `Verdict.of` compares the controls' old traffic with the warm ones' new. A window has no date, and `RepairPolicy.judge` takes one that is sent again for a new report.
+**Tests.** `faults/seeding/new-traffic-repairs-a-sound-build`, by hand. CI has `VerdictTest.windows_ofAnotherPeriod_areNotCompared`, `PeriodsTest` and `MeterTest`.
 
-**Seen.** `slow` in 5 of 5, and the repair in the 3 that waited for it. Without the change, never. Give it three quiet cores.
-
-**Test.** `faults/seeding/new-traffic-repairs-a-sound-build`, an expected failure.
+**Cost.** An old instance reports each 320 s in place of 600. Instances whose clocks differ by over an eighth of a window are not compared. Agents of 160ad050 end their windows at times of their own, so their builds are mostly `unknown`, and can still be called slow by a window that is sent again.

@@ -9,8 +9,8 @@ public class Reports {
     var key = FleetKey.read(FleetKey.locate(null));
     var sender = new MeasurementSender(new CacheClient.Config(nodes, key, Hash.parse(a[0]), ""));
     for (int i = 0; i < 8; i++) {
-      var slow = new Window(1_000, 1_000, 500, true);
-      var plain = new Window(1_000, 500, 500, true);
+      var slow = new Window(320_000, 320_000, 160_000, true);
+      var plain = new Window(320_000, 160_000, 160_000, true);
       sender.send(new Measurement(i, Group.WARM, 0, 128_000, 4_000, slow));
       sender.send(new Measurement(8 + i, Group.CONTROL, 0, 128_000, 20_000, plain));
     }

@@ -1,5 +1,5 @@
 """Seven warm instances and seven controls. The warm ones do four times the work for a request, as slow code would.
-The build is then repaired."""
+An operator then has the build seeded again."""
 
 import json
 import re
@@ -122,25 +122,20 @@ f.expect(
     until(lambda: [metric(2, "measured_instances", group) for group in ("warm", "control")] == [8, 7], 600, 1),
 )
 f.expect("status counts the controls", until(lambda: "7  a control" in r.run("status")[1], 600, 1))
-f.expect("the repair begins", until(lambda: stage_is("slow"), 600, 1))
-f.expect("a warm instance is told", until(lambda: "hands it over" in r.log(WARM[0]), 600, 1))
-for name in [*WARM[1:], "counted"]:
+f.expect("no report changes the build", savings()["repair"] == "none")
+f.expect("a warm instance keeps its code", running_shared() >= METHODS // 2)
+for name in [*WARM, "counted"]:
     f.stop(name)
 for name in CONTROLS:
     statistics = f.stop(name)
     f.expect(
         f"{name} is a control with no shared code", (statistics["control"], statistics["running_shared"]) == (1, 0)
     )
-f.start("again", "--auto-seed", "--name", "mart-1", jvm=("-Dcost=4000000",))
-f.expect("the warm one hands its code over", until(lambda: running_shared() in range(METHODS // 2), 600, 1))
-f.expect("and did not just lose it", f.stop(WARM[0])["handed_over"] >= METHODS / 2)
-f.expect("the next start seeds again", f.is_done("again") and until(lambda: stage_is("reseeded"), 600, 1))
-f.stop("again")
+f.expect("an operator can ask", r.run("reseed", "mart-1")[0] == 0 and until(lambda: stage_is("reseed_asked"), 600))
 for node in range(3):
     r.stop(node, signal.SIGKILL)
 r.up()
-f.expect("restarted nodes know that", "Was slow, and seeded again" in r.run("status")[1])
-f.expect("an operator can ask anew", r.run("reseed", "mart-1")[0] == 0 and until(lambda: stage_is("reseed_asked"), 600))
+f.expect("restarted nodes know that", "Its next starts seed it again" in r.run("status")[1])
 f.start("asked", "--auto-seed", "--name", "mart-1")
-f.expect("which the next start meets", until(f.seeders, 600))
+f.expect("the next start seeds again", f.is_done("asked") and until(lambda: savings()["repair"] == "none", 600, 1))
 f.finish()

@@ -146,7 +146,7 @@ final class Help {
         --not-code PATH        A file or folder that is no part of the build, such as one of
                                compiled JSPs. Its code is not shared. May be repeated.
         --controls PERCENT     The share of starts that take no shared code, for 'fleetwarm savings'
-                               to compare with. Default: a few, in a build of 100 instances or more.
+                               to compare with. Without it, the instance is not measured.
         --metrics HOST:PORT    Offer the statistics to Prometheus.
         --stats FILE           Write statistics as JSON at exit, also after SIGTERM.
 

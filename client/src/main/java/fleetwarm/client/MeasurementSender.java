@@ -1,6 +1,5 @@
 package fleetwarm.client;
 
-import fleetwarm.protocol.Advice;
 import fleetwarm.protocol.Measurement;
 import fleetwarm.protocol.Request;
 
@@ -18,24 +17,17 @@ public final class MeasurementSender {
     links = Links.inOrder(network);
   }
 
-  /**
-   * Tries each node once, as the next measurement will do as well. Tells whether most of those that
-   * answer advise the instance to hand over: one that is cut off may not know of better code.
-   */
-  public boolean send(Measurement measurement) throws InterruptedException {
+  /** Tries each node once, as the next measurement will do as well. */
+  public void send(Measurement measurement) throws InterruptedException {
     links.renew();
     Request request = new Request.Measure(config.fingerprint(), measurement);
     Broadcast broadcast = new Broadcast(links.all(), request, Clock.after(PATIENCE_MS));
-    int lead = 0;
-    for (Call call = broadcast.next(); call != null; call = broadcast.next()) {
-      if (call.answer() instanceof Advice advice) {
-        lead += advice.handsOver() ? 1 : -1;
-      }
+    while (broadcast.next() != null) {
+      // No answer calls for anything.
     }
     for (Link link : links.all()) {
       link.closeIdle();
     }
-    return lead > 0;
   }
 
   /** Any thread may call this. */

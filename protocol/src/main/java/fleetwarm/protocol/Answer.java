@@ -50,7 +50,7 @@ public sealed interface Answer
           case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
           case Savings.KIND -> Savings.read(in);
-          case Advice.KIND -> new Advice(Fields.readFlag(in));
+          case Advice.KIND -> Advice.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };
     in.expectEnd();

@@ -19,9 +19,6 @@ public record Census(Member member, List<Group> groups) implements Answer {
   /** It was drawn to take no shared code, so that the warm ones can be compared with it. */
   public static final String CONTROL = "a control";
 
-  /** Its build was found slow, and it has taken the {@link Advice} to hand over. */
-  public static final String HANDS_OVER = "hands over, as its build is slow";
-
   /** It would seed, or did, but its container's limit leaves too little memory for that. */
   public static final String NO_ROOM_TO_SEED = "has too little memory to seed";
 

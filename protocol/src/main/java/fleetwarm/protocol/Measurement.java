@@ -14,7 +14,7 @@ import fleetwarm.codec.ByteWriter;
  */
 public record Measurement(long id, Group group, long kind, long ageMs, long lostMs, Window window) {
   private static final long SHORTEST_WINDOW_MS = 5_000;
-  private static final long LONGEST_WINDOW_MS = 600_000;
+  private static final long MOST_SHORTEST_WINDOWS = 64;
 
   /** The order is part of the format. */
   public enum Group {
@@ -23,7 +23,7 @@ public record Measurement(long id, Group group, long kind, long ageMs, long lost
     /** It was drawn to take none. */
     CONTROL,
     SEEDER,
-    /** It began as a warm one, and has taken the {@link Advice} to hand over. */
+    /** An instance of 160ad050 that began as a warm one, and gives up its code. */
     HANDING_OVER
   }
 
@@ -35,19 +35,15 @@ public record Measurement(long id, Group group, long kind, long ageMs, long lost
    */
   public record Window(long lengthMs, long cpuMs, long work, boolean isSettled) {}
 
-  /** How long after a measurement at this age the next one comes. */
+  /** How long after a measurement at this age the next one comes. It only ever doubles. */
   public static long gapMsAt(long ageMs) {
-    return Math.min(Math.max(ageMs / 4, SHORTEST_WINDOW_MS), LONGEST_WINDOW_MS);
+    long windows = Math.min(Math.max(ageMs / 4 / SHORTEST_WINDOW_MS, 1), MOST_SHORTEST_WINDOWS);
+    return SHORTEST_WINDOW_MS * Long.highestOneBit(windows);
   }
 
   /** One that hands over also counts as warm, since all that it loses is shared code's doing. */
   public boolean countsAs(Group wanted) {
     return group == wanted || (wanted == Group.WARM && group == Group.HANDING_OVER);
-  }
-
-  /** The same, as it stands so much later. */
-  public Measurement after(long ms) {
-    return new Measurement(id, group, kind, ageMs + ms, lostMs, window);
   }
 
   static Measurement read(ByteReader in) {

@@ -3,8 +3,8 @@ package fleetwarm.protocol;
 import java.util.Locale;
 
 /**
- * How far the repair of a build has come. It is stored as a {@link Note} whose number only grows,
- * so the highest that a node or an operator has written counts.
+ * Whether a build is to be seeded again. It is stored as a {@link Note} whose number only grows, so
+ * the highest that a node or an operator has written counts.
  *
  * @param generation how many of an operator's requests to seed again have ended
  * @param sinceS when the stage began, in seconds of the epoch
@@ -17,15 +17,15 @@ public record Repair(int generation, Stage stage, long sinceS) {
   private static final int TIME_BITS = 40;
   private static final int STAGE_BITS = 3;
 
-  /** The order is part of the format. */
+  /** The order is part of the format. Only nodes of 160ad050 have found builds slow. */
   public enum Stage {
     /** Nothing is known against the build's code. */
     NONE,
-    /** It was found slow. Its instances hand over, and its next starts seed it again. */
+    /** It was found slow, and its next starts seed it again. */
     SLOW,
-    /** Then it was seeded again. Those that have started since keep their code. */
+    /** Then it was seeded again. */
     RESEEDED,
-    /** Those were slow as well, so all its instances hand over. */
+    /** The new code was found slow as well. */
     STAYS_SLOW,
     /** An operator has asked that its next starts seed it again. */
     RESEED_ASKED;
@@ -54,6 +54,18 @@ public record Repair(int generation, Stage stage, long sinceS) {
   /** The state that follows this one. Whatever follows an operator's request is a new beginning. */
   public Repair then(Stage next, long nowS) {
     return new Repair(generation + (stage == Stage.RESEED_ASKED ? 1 : 0), next, nowS);
+  }
+
+  /** This state or the next, once seeders have met a {@link #request}. */
+  public Repair afterSeeding(int request, long nowS) {
+    if (request < request()) {
+      return this;
+    }
+    return switch (stage) {
+      case SLOW -> then(Stage.RESEEDED, nowS);
+      case RESEED_ASKED -> then(Stage.NONE, nowS);
+      case NONE, RESEEDED, STAYS_SLOW -> this;
+    };
   }
 
   /** Numbers the latest call to seed the build again, which may have been met. 0 for none. */

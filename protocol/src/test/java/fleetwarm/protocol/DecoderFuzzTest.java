@@ -83,7 +83,7 @@ class DecoderFuzzTest {
                 new NodeStatus.Build(BUILD, 1, 2, 3, 4, 5, BuildNotes.NONE)),
             new Answer.Segments(new byte[] {1}, 4, 60, List.of(new byte[Sealer.NONCE_BYTES])),
             new Answer.Found(List.of(entry), chunks, true),
-            new Advice(true),
+            new Advice(),
             new Savings(
                 List.of(
                     new Savings.Build(BUILD, 1, 0, 2, 3, null),

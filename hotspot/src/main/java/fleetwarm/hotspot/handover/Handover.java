@@ -3,7 +3,6 @@ package fleetwarm.hotspot.handover;
 import fleetwarm.hotspot.heat.HeatMap;
 import fleetwarm.hotspot.heat.Sample;
 import fleetwarm.hotspot.heat.Sampler;
-import fleetwarm.hotspot.install.Descents;
 import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Samples an instance for a few seconds now and then, and hands over the code that stands out in
  * two such windows in a row. All is paced by the process's CPU time, so an idle one is left alone.
- * In a slow build it also runs a {@link FullHandover}.
  */
 public final class Handover {
   /** Sampling and transfers together take at most one part in so many of the CPU time. */
@@ -41,7 +39,6 @@ public final class Handover {
   private static final int WINDOW_SAMPLES = 512;
   private static final int MOST_TICKS = 2048;
   private static final long CLOCK_PAUSE_NS = 1_000_000_000;
-  private static final long STEP_NS = 50_000_000;
   private static final int C1 = 3;
 
   /** Code with a small share is looked for in the samples of so many windows. */
@@ -72,8 +69,6 @@ public final class Handover {
   private @Nullable Sampler sampler;
   private @Nullable Transfer transfer;
   private @Nullable Window window;
-  private @Nullable FullHandover full;
-  private boolean wantsAll;
   private List<Integer> suspects = List.of();
   private long nextWindowCpuNs = FIRST_WINDOW_CPU_NS;
   private long nextNs = System.nanoTime() + CLOCK_PAUSE_NS;
@@ -100,33 +95,12 @@ public final class Handover {
       if (transfer != null) {
         transfer.proceed(vm);
       }
-      if (isAble && wantsAll && transfer != null && !recent.isEmpty()) {
-        moveAll(transfer, vm);
-      }
       if (window == null && isAble && transfer != null && !due.isEmpty()) {
         moveWhatFits(transfer, vm);
       }
-      nextNs = nowNs + (window != null ? TICK_NS : isMovingAll() ? STEP_NS : CLOCK_PAUSE_NS);
+      nextNs = nowNs + (window != null ? TICK_NS : CLOCK_PAUSE_NS);
     }
-    return window != null || isMovingAll() ? nextNs - nowNs : Long.MAX_VALUE;
-  }
-
-  /** Has all code handed over, for good. That begins once a window has shown no deep stack. */
-  public void takeAll() {
-    wantsAll = true;
-  }
-
-  private void moveAll(Transfer mover, Vm vm) {
-    if (full == null && Descents.allowHandOvers()) {
-      full = new FullHandover(mover, shared);
-    }
-    if (full != null && !full.isDone()) {
-      full.proceed(vm);
-    }
-  }
-
-  private boolean isMovingAll() {
-    return isAble && full != null && !full.isDone();
+    return window != null ? nextNs - nowNs : Long.MAX_VALUE;
   }
 
   public void addStatistics(Map<String, Number> statistics) {

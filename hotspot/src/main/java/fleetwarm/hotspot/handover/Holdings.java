@@ -20,10 +20,4 @@ public interface Holdings {
 
   /** No shared code goes into the method again, and the loss of what it has does not count. */
   void release(VmMethod method);
-
-  /** No shared code goes into any method from now on. */
-  void takeNoNewCode();
-
-  /** The numbers of the shared code that has gone in, with the seeder's hottest first. */
-  int[] code();
 }

@@ -14,7 +14,6 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.VmCode;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
-import java.util.BitSet;
 
 /** Looks up code of C2's by its number, whether it is shared or not, and in use or displaced. */
 final class OptimizedCode {
@@ -59,20 +58,6 @@ final class OptimizedCode {
   /** Takes it out of use, even in the frames that are running it. */
   void deoptimize(int compileId) {
     Native.run(deoptimize, null, null, compileId, end);
-  }
-
-  /** The numbers of all that was there at the last {@link #survey}, in rising order. */
-  int[] all() {
-    BitSet sorted = new BitSet();
-    for (long row = rows; row < end; row += ROW_BYTES) {
-      sorted.set(Raw.i4(row));
-    }
-    int[] compileIds = new int[sorted.cardinality()];
-    for (int i = 0, id = -1; i < compileIds.length; i++) {
-      id = sorted.nextSetBit(id + 1);
-      compileIds[i] = id;
-    }
-    return compileIds;
   }
 
   private long listing() {

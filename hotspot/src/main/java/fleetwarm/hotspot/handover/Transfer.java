@@ -140,29 +140,9 @@ final class Transfer {
     return move(group, membersOf(group, vm));
   }
 
-  /** Moves code if it is still in use, whether it is shared or not. Returns its estimated cost. */
-  long moveAlone(int compileId, Vm vm) {
-    List<VmMethod> members = membersOf(List.of(compileId), vm);
-    if (members.isEmpty() || shared.optimizedCodeOf(members.getFirst().id()) != compileId) {
-      return 0;
-    }
-    move(List.of(compileId), members);
-    return costOfNs(members);
-  }
-
   /** Call it before asking about code that may have been made since the last call. */
   void survey() {
     optimized.survey();
-  }
-
-  /** The numbers of all of C2's code at the last survey, shared or not, the oldest first. */
-  int[] allCode() {
-    return optimized.all();
-  }
-
-  /** Tells whether C1 has been asked for each method that was moved. */
-  boolean isIdle() {
-    return heads.isEmpty();
   }
 
   private long move(List<Integer> group, List<VmMethod> members) {

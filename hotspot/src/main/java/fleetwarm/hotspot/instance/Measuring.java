@@ -1,7 +1,6 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.fingerprint.Fingerprint;
-import fleetwarm.hotspot.measure.Lottery;
 import fleetwarm.hotspot.measure.Reporter;
 import fleetwarm.hotspot.measure.WorkCount;
 import fleetwarm.protocol.Measurement.Group;
@@ -9,38 +8,33 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws the instance's lot, and starts its {@link Reporter} once its build is measured. It outlasts
- * each {@link Work}, so a control stays one. For the gate's thread.
+ * Draws the instance's lot, and starts its {@link Reporter} if it has {@code --controls}. It
+ * outlasts each {@link Work}, so a control stays one. For the gate's thread.
  */
 final class Measuring {
   private final Instance instance;
   private final Options options;
   private final Fingerprint build;
-  private final Lottery lottery;
+  private final boolean isDrawn;
   private @Nullable Reporter reporter;
 
   Measuring(Instance instance, Options options, Fingerprint build) {
     this.instance = instance;
     this.options = options;
     this.build = build;
-    lottery = new Lottery(options.controlPercent, new Random().nextDouble());
+    isDrawn = options.controlPercent > 0 && new Random().nextInt(100) < options.controlPercent;
   }
 
-  /** Takes about how many instances the build has, or 0 while the cache is not heard. */
-  void see(int crowd) {
-    lottery.see(crowd);
-    if (lottery.isMeasured()) {
+  /** Call it at each turn, once the cache has been heard. */
+  void goOn() {
+    if (options.controlPercent >= 0) {
       Reporter running = reporter != null ? reporter : start();
       running.reportAs(options.seed ? Group.SEEDER : isControl() ? Group.CONTROL : Group.WARM);
     }
   }
 
   boolean isControl() {
-    return lottery.isControl() && !options.seed;
-  }
-
-  boolean handsOver() {
-    return reporter != null && reporter.handsOver() && !options.seed;
+    return isDrawn && reporter != null && !options.seed;
   }
 
   private Reporter start() {

@@ -5,7 +5,6 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.FileNames;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
-import fleetwarm.hotspot.measure.Lottery;
 import fleetwarm.hotspot.wire.Alias;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.protocol.Traits;
@@ -33,7 +32,10 @@ final class Options {
   volatile boolean seed;
 
   boolean autoSeed;
-  int controlPercent = Lottery.BY_SIZE;
+
+  /** Below 0 if the instance is not measured. */
+  int controlPercent = -1;
+
   @Nullable File statsFile;
   @Nullable Address metrics;
 

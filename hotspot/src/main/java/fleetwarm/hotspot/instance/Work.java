@@ -38,7 +38,6 @@ final class Work implements Monitor.Source {
   private final @Nullable Volunteer volunteer;
   private boolean hasSatOut;
   private boolean isControl;
-  private boolean handsOver;
 
   Work(
       Instance instance,
@@ -138,18 +137,14 @@ final class Work implements Monitor.Source {
   }
 
   private void measure(Measuring measuring) {
-    measuring.see(role.sharing().crowd());
+    if (role.sharing().crowd() > 0) {
+      measuring.goOn();
+    }
     if (!isControl && measuring.isControl() && role instanceof Receiver receiver) {
       isControl = true;
       receiver.takeNoMore();
       instance.log.println(
-          "fleetwarm: this instance was drawn as a control, and takes no shared code. See 'fleetwarm savings', or give --controls 0.");
-    }
-    if (!handsOver && measuring.handsOver() && role instanceof Receiver receiver) {
-      handsOver = true;
-      receiver.handAllOver();
-      instance.log.println(
-          "fleetwarm: this build's shared code is slower than plain java's, so this instance hands it over to its own compilers. See 'fleetwarm savings'.");
+          "fleetwarm: this instance was drawn as a control, and takes no shared code. See 'fleetwarm savings'.");
     }
   }
 
@@ -194,15 +189,12 @@ final class Work implements Monitor.Source {
     statistics.put("seeder", seeds ? 1 : 0);
     statistics.put(Monitor.WEIGHT, role.lacksHotCode() ? Monitor.LOW_WEIGHT : Monitor.FULL_WEIGHT);
     statistics.put("control", isControl ? 1 : 0);
-    statistics.put("hands_all_over", handsOver ? 1 : 0);
   }
 
   @Override
   public String whyCold(Map<String, Number> statistics) {
     if (isControl) {
       return Census.CONTROL;
-    } else if (handsOver) {
-      return Census.HANDS_OVER;
     }
     return seeds
         ? standing.inCensus()

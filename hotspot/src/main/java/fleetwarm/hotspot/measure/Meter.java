@@ -22,9 +22,9 @@ final class Meter {
   private Reading last = new Reading(0, 0, 0, 0);
   private boolean isStarting = true;
   private long lostMs;
-  private @Nullable Window latest;
+  private boolean hasSettled;
 
-  /** Gives the latest window without much compiling, or null until one has been settled. */
+  /** Gives the window that ends now, or null until one has been settled. */
   @Nullable Window advance(Reading now) {
     long lengthMs = now.ageMs - last.ageMs;
     long cpuMs = now.cpuMs - last.cpuMs;
@@ -39,10 +39,8 @@ final class Meter {
     // A service that was quiet after its boot starts anew with its traffic.
     isStarting = isCompiling || (isStarting && !isSettled);
     last = now;
-    if (isSettled || (latest != null && !isCompiling)) {
-      latest = new Window(lengthMs, cpuMs, work, isSettled);
-    }
-    return latest;
+    hasSettled |= isSettled;
+    return hasSettled ? new Window(lengthMs, cpuMs, work, isSettled) : null;
   }
 
   /** The CPU time before it settled, less what the work of that time takes since. */

@@ -28,7 +28,6 @@ public final class Reporter implements Runnable {
   private final PrintStream log;
   private volatile Group group = Group.WARM;
   private volatile @Nullable MeasurementSender sender;
-  private volatile boolean handsOver;
   private volatile boolean closed;
   private long kind;
   private boolean hasWarned;
@@ -47,39 +46,37 @@ public final class Reporter implements Runnable {
     group = own;
   }
 
-  /** Whether the nodes have ever advised the instance to hand over. Any thread may ask. */
-  public boolean handsOver() {
-    return handsOver;
-  }
-
   @Override
   public void run() {
-    while (true) {
-      long dueMs = ageMs() + Measurement.gapMsAt(ageMs());
-      while (ageMs() < dueMs) {
-        LockSupport.parkNanos((dueMs - ageMs()) * NS_PER_MS);
-        var unused = Thread.interrupted();
-      }
-      if (closed) {
-        return;
-      }
+    while (!closed) {
       try {
-        measure();
+        CacheClient.Config known = config.call();
+        pause(Periods.restMs(known.fingerprint(), ageMs(), System.currentTimeMillis()));
+        if (!closed) {
+          measure(known);
+        }
       } catch (Exception | OutOfMemoryError e) {
         // The cache's client has the same trouble with the key or the heap, and says so.
+        pause(Measurement.gapMsAt(ageMs()));
       }
     }
   }
 
-  private void measure() throws Exception {
+  private void pause(long ms) {
+    long dueMs = ageMs() + ms;
+    while (ageMs() < dueMs) {
+      LockSupport.parkNanos((dueMs - ageMs()) * NS_PER_MS);
+      var unused = Thread.interrupted();
+    }
+  }
+
+  private void measure(CacheClient.Config known) throws InterruptedException {
     Meter.Reading reading = read();
     Measurement.Window window = reading == null ? null : meter.advance(reading);
     if (window != null) {
-      MeasurementSender open = sender != null ? sender : connect();
-      Group own = group == Group.WARM && handsOver ? Group.HANDING_OVER : group;
-      if (open.send(new Measurement(id, own, kind, ageMs(), meter.lostMs(), window))) {
-        handsOver = true;
-      }
+      MeasurementSender open = sender != null ? sender : connect(known);
+      pause(Periods.delayMs(id, window.lengthMs()));
+      open.send(new Measurement(id, group, kind, ageMs(), meter.lostMs(), window));
     }
   }
 
@@ -97,8 +94,7 @@ public final class Reporter implements Runnable {
     }
   }
 
-  private MeasurementSender connect() throws Exception {
-    CacheClient.Config known = config.call();
+  private MeasurementSender connect(CacheClient.Config known) {
     kind = (known.cohort() + "\n" + work.isOfRequests()).hashCode();
     MeasurementSender made = new MeasurementSender(known);
     sender = made;

@@ -45,16 +45,6 @@ final class Releases implements Holdings {
   }
 
   @Override
-  public void takeNoNewCode() {
-    losses.releaseAll();
-  }
-
-  @Override
-  public int[] code() {
-    return losses.code();
-  }
-
-  @Override
   public void release(VmMethod method) {
     int number = losses.numberOfServed(method.id());
     losses.release(number, method);

@@ -47,12 +47,4 @@ final class FakeHoldings implements Holdings {
 
   @Override
   public void release(VmMethod method) {}
-
-  @Override
-  public void takeNoNewCode() {}
-
-  @Override
-  public int[] code() {
-    return new int[0];
-  }
 }

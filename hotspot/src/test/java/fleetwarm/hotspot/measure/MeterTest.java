@@ -31,7 +31,7 @@ class MeterTest {
     meter.advance(new Reading(10_000, 2_000, 1_000, 0));
     meter.advance(new Reading(20_000, 2_500, 1_000, 100));
     assertThat(meter.advance(new Reading(30_000, 12_500, 6_000, 2_000)))
-        .isEqualTo(new Window(10_000, 500, 100, true));
+        .isEqualTo(new Window(10_000, 10_000, 1_900, false));
     meter.advance(new Reading(40_000, 22_500, 6_000, 12_000));
     assertThat(meter.lostMs()).isEqualTo(10_500);
   }

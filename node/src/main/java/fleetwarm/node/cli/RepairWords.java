@@ -13,9 +13,9 @@ final class RepairWords {
     String words =
         switch (repair.stage()) {
           case NONE -> "";
-          case SLOW -> "Found slow at %s. Its instances hand over, and its next starts seed it.";
-          case RESEEDED -> "Was slow, and seeded again by %s. Earlier instances hand over.";
-          case STAYS_SLOW -> "Found slow again at %s. All its instances hand over.";
+          case SLOW -> "Found slow at %s. Its next starts seed it again.";
+          case RESEEDED -> "Was slow, and seeded again by %s.";
+          case STAYS_SLOW -> "Found slow again at %s.";
           case RESEED_ASKED -> "Its next starts seed it again, as was asked at %s.";
         };
     return Optional.of(words.formatted(Instant.ofEpochSecond(repair.sinceS())))

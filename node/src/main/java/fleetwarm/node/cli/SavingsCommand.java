@@ -87,7 +87,8 @@ final class SavingsCommand implements Callable<Integer> {
               .create()
               .toJson(Map.of("builds", rows)));
     } else if (rows.isEmpty()) {
-      out.println("No instance has reported. A build of under 100 instances needs --controls.");
+      out.println(
+          "No instance has reported. Start a build's instances with --controls to measure it.");
     } else {
       builds.forEach(build -> print(rowOf(build, measured), build.notes().repair(), out));
       printTotals(builds, measured, out);

@@ -9,13 +9,15 @@ import java.util.List;
 
 /** Turns a build's {@link Verdict} into cores, over the lives of the instances that run now. */
 final class Balance {
+  private final List<Report> reports;
   private final List<Measurement> all;
   private final int warm;
   private final int controls;
   private final int seeders;
 
-  Balance(List<Measurement> all) {
-    this.all = all;
+  Balance(List<Report> reports) {
+    this.reports = reports;
+    all = reports.stream().map(Report::measurement).toList();
     warm = count(Group.WARM);
     controls = count(Group.CONTROL);
     seeders = count(Group.SEEDER);
@@ -28,7 +30,7 @@ final class Balance {
         count(Group.HANDING_OVER),
         controls,
         seeders,
-        Verdict.of(all).map(this::figures).orElse(null));
+        Verdict.of(reports).map(this::figures).orElse(null));
   }
 
   private Savings.Figures figures(Verdict verdict) {

@@ -7,7 +7,6 @@ import fleetwarm.protocol.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Each running instance's latest measurement. One counts until two more should have come. */
@@ -18,9 +17,9 @@ public final class Measurements {
 
   private record Instance(Hash build, long id) {}
 
-  private record Kept(Hash build, Measurement measurement, long heardAtMs) {
+  private record Kept(Hash build, Report report) {
     long untilMs() {
-      return heardAtMs + 2 * Measurement.gapMsAt(measurement.ageMs()) + SLACK_MS;
+      return report.heardAtMs() + 2 * Measurement.gapMsAt(report.measurement().ageMs()) + SLACK_MS;
     }
   }
 
@@ -40,7 +39,7 @@ public final class Measurements {
     Map<Instance, Kept> latest =
         byOwner.computeIfAbsent(Scope.ownerOf(build), owner -> new ConcurrentHashMap<>());
     if (latest.containsKey(instance) || latest.size() < free()) {
-      latest.put(instance, new Kept(build, measurement, nowMs));
+      latest.put(instance, new Kept(build, new Report(measurement, nowMs)));
     }
   }
 
@@ -52,22 +51,19 @@ public final class Measurements {
     byOwner.values().forEach(latest -> latest.values().removeIf(kept -> kept.untilMs() < nowMs));
   }
 
-  /** Each measurement has the age that its instance has now. */
-  public Map<Hash, List<Measurement>> byBuild(long nowMs) {
-    return byBuild(Scope.ALL, kept -> kept.measurement().after(nowMs - kept.heardAtMs()));
-  }
-
   public Savings savings(Scope scope) {
     return new Savings(
-        byBuild(scope, Kept::measurement).entrySet().stream()
+        byBuild(scope).entrySet().stream()
             .map(build -> new Balance(build.getValue()).of(build.getKey()))
             .toList());
   }
 
-  private Map<Hash, List<Measurement>> byBuild(Scope scope, Function<Kept, Measurement> form) {
+  private Map<Hash, List<Report>> byBuild(Scope scope) {
     return byOwner.values().stream()
         .flatMap(latest -> latest.values().stream())
         .filter(kept -> scope.admits(kept.build()))
-        .collect(Collectors.groupingBy(Kept::build, Collectors.mapping(form, Collectors.toList())));
+        .collect(
+            Collectors.groupingBy(
+                Kept::build, Collectors.mapping(Kept::report, Collectors.toList())));
   }
 }

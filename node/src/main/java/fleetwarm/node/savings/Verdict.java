@@ -13,14 +13,14 @@ import java.util.stream.DoubleStream;
 /**
  * How a build's settled warm instances compare with its settled controls. Each instance is first
  * set against the median of the warm ones that are like it, which takes out the effects of its
- * cohort and load. All instances of a build have one kind of processor. What is left is compared by
- * trimmed means, so one lie counts no more than the most extreme honest instance. See
- * journal/measuring-a-fleet.md.
+ * cohort, its load and the traffic of its period. All instances of a build have one kind of
+ * processor. What is left is compared by trimmed means, so one lie counts no more than the most
+ * extreme honest instance. See journal/measuring-a-fleet.md.
  *
  * @param speed the warm instances' work in a CPU second, as a share of the controls'
  * @param startSeconds the CPU time that a warm start saves
  */
-public record Verdict(Estimate speed, Estimate startSeconds) {
+record Verdict(Estimate speed, Estimate startSeconds) {
   /** A build is slow if the whole interval of its speed lies below this. */
   private static final double SLOW = 0.98;
 
@@ -43,10 +43,12 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
     9.92, 5.84, 4.60, 4.03, 3.71, 3.50, 3.36, 3.25, 3.17, 3.11, 3.05, 3.01, 2.98, 2.95
   };
 
-  private record Point(long kind, double load, double cores, double figure) {
+  private record Point(Report report, double load, double cores, double figure) {
     boolean isLike(Point other) {
       boolean areEquallyBusy = Math.min(cores, other.cores) >= BUSY && areNear(cores, other.cores);
-      return kind == other.kind && (areEquallyBusy || areNear(load, other.load));
+      return report.measurement().kind() == other.report.measurement().kind()
+          && report.isOfThePeriodOf(other.report)
+          && (areEquallyBusy || areNear(load, other.load));
     }
 
     private static boolean areNear(double one, double other) {
@@ -55,9 +57,9 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
   }
 
   /** Gives nothing if too few instances are alike. */
-  public static Optional<Verdict> of(Collection<Measurement> all) {
-    List<Measurement> controls = settled(all, Group.CONTROL);
-    List<Measurement> warm = settled(all, Group.WARM);
+  static Optional<Verdict> of(Collection<Report> all) {
+    List<Report> controls = settled(all, Group.CONTROL);
+    List<Report> warm = settled(all, Group.WARM);
     return excess(controls, warm, Verdict::logOfCost)
         .map(log -> new Estimate(ratio(log.value()), ratio(log.low()), ratio(log.high())))
         .flatMap(
@@ -66,21 +68,25 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
                     .map(start -> new Verdict(speed, start)));
   }
 
-  public boolean isSlow() {
+  boolean isSlow() {
     return speed.high() < SLOW;
   }
 
-  private static List<Measurement> settled(Collection<Measurement> all, Group group) {
-    return all.stream()
-        .filter(each -> each.countsAs(group) && each.window().isSettled())
-        .filter(each -> each.window().cpuMs() > 0 && each.window().work() > 0)
-        .limit(MOST)
-        .toList();
+  private static List<Report> settled(Collection<Report> all, Group group) {
+    return all.stream().filter(each -> counts(each.measurement(), group)).limit(MOST).toList();
+  }
+
+  private static boolean counts(Measurement instance, Group group) {
+    Measurement.Window window = instance.window();
+    return instance.countsAs(group)
+        && window.isSettled()
+        && window.cpuMs() > 0
+        && window.work() > 0;
   }
 
   /** By how much a figure is higher among the controls. */
   private static Optional<Estimate> excess(
-      List<Measurement> controls, List<Measurement> warm, ToDoubleFunction<Measurement> figure) {
+      List<Report> controls, List<Report> warm, ToDoubleFunction<Measurement> figure) {
     List<Point> warmPoints = sortedPoints(warm, figure);
     Sample ofControls = deviations(sortedPoints(controls, figure), warmPoints);
     Sample ofWarm = deviations(warmPoints, warmPoints);
@@ -95,11 +101,15 @@ public record Verdict(Estimate speed, Estimate startSeconds) {
   }
 
   private static List<Point> sortedPoints(
-      List<Measurement> instances, ToDoubleFunction<Measurement> figure) {
+      List<Report> instances, ToDoubleFunction<Measurement> figure) {
     return instances.stream()
         .map(
             each ->
-                new Point(each.kind(), load(each), Balance.cores(each), figure.applyAsDouble(each)))
+                new Point(
+                    each,
+                    load(each.measurement()),
+                    Balance.cores(each.measurement()),
+                    figure.applyAsDouble(each.measurement())))
         .sorted(Comparator.comparingDouble(Point::figure))
         .toList();
   }

@@ -13,6 +13,7 @@ import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.LastingRevocations;
 import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
+import fleetwarm.protocol.Advice;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
@@ -78,7 +79,6 @@ public final class Service {
   private final Readings relayed;
   private final Attendance attendance = new Attendance();
   private final Measurements measurements = new Measurements(Runtime.getRuntime().maxMemory());
-  private final Repairs repairs;
   private final ClaimSizes claimSizes = new ClaimSizes();
   private final AtomicInteger fetches = new AtomicInteger();
   private final Semaphore chunkRoom = new Semaphore(MAX_CHUNKS);
@@ -106,8 +106,8 @@ public final class Service {
     scrapes = new Readings(context.workers(), 1, MAX_SCRAPES, context.log());
     relayed = new Readings(context.workers(), READS_AHEAD, MAX_FETCHES, context.log());
     pins = new Pins(context, records, readings);
-    repairs = new Repairs(context, measurements, wallClock);
-    elections = new Elections(context, revocations, readings, records, repairs);
+    elections =
+        new Elections(context, revocations, readings, records, new Repairs(context, wallClock));
     forebears = new Forebears(context.shelf(), records, revocations);
     stocker = new PackStocker(context, usage, revocations, channels.tallies);
     warmUp = new WarmUp(context, usage, channels);
@@ -120,9 +120,6 @@ public final class Service {
     pacer.beat();
     context.replica().withStore(store -> pacer.noteStore(store.bytes(), 0));
     elections.beat(standing.get().isReady());
-    if (standing.get().isReady()) {
-      repairs.beat();
-    }
     if (standing.get().serves()) {
       warmUp.advance();
     }
@@ -247,7 +244,7 @@ public final class Service {
     if (context.shelf().build(request.fingerprint()).entries() > 0) {
       measurements.add(request.fingerprint(), request.measurement(), context.nowMs());
     }
-    reply.answer(repairs.advise(request.fingerprint(), request.measurement()));
+    reply.answer(new Advice());
   }
 
   private void members(Request.Members request, Reply reply) {

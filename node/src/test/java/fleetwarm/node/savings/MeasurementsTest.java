@@ -49,7 +49,7 @@ class MeasurementsTest {
   void instance_countsOnceAndUntilItIsSilent() {
     add(3, Group.WARM, 5, 800);
     add(3, Group.WARM, 5, 900);
-    measurements.forgetOld(500_000);
+    measurements.forgetOld(320_000);
     assertThat(only()).isEqualTo(new Savings.Build(BUILD, 3, 0, 0, 0, null));
     measurements.forgetOld(600_000);
     assertThat(measurements.savings(Scope.ALL).builds()).isEmpty();
