@@ -264,3 +264,7 @@ These are extrapolated, and count the nodes, the seeders and the controls.
 | **Without a rollout** | **-20** | **-87** |
 
 The controls give the steady speed to 1.3 points, or 50 cores. Against the twins it is worth -4 and +44 cores, and the next release's controls ran 3% faster than their twins. So the gain of the starts is sure, and these runs show neither a gain nor a loss in steady speed.
+
+## The question a fourth time, after the work was divided anew
+
+Seeders now compile in another order and share their lists, early starts take code differently, the nodes do less, and no start is a control. Do the gates for a rollout hold at full size under the same faults, and what is the largest part that is left? As before, one machine cannot keep 220 instances busy on a core each. A rehearsal on two machines of eight cores comes first, so that the large cluster is held only for its runs.
