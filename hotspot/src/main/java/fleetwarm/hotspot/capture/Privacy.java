@@ -7,9 +7,13 @@ import fleetwarm.hotspot.record.Compilation.Read;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.secrets.CleanValues;
 import fleetwarm.hotspot.secrets.Publicity;
+import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.Jdk;
 import fleetwarm.hotspot.vm.Vm;
+import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmField;
+import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSite;
 import fleetwarm.hotspot.vm.VmStrings;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.MethodHandle;
@@ -50,6 +54,9 @@ final class Privacy {
   /** The arrays of handles and call sites have an element for each parameter, mode or label. */
   private static final int MOST_ELEMENTS = 256;
 
+  /** An object is searched so deep for a handle. */
+  private static final int MOST_HOLDERS = 6;
+
   private static final String JOINER = "java.lang.StringConcatHelper$StringConcatBase";
 
   private final Vm vm;
@@ -68,6 +75,60 @@ final class Privacy {
     for (String[] field : NEVER_FOLDED) {
       Steering.hide(Objects.requireNonNull(vm.classOf(Jdk.type(field[0])).field(field[1])));
     }
+  }
+
+  /** Hides the private statics that a method has loaded, each of which would cost a compile. */
+  void hideAhead(VmMethod method) {
+    for (VmSite site : method.bytecode().sites()) {
+      Class<?> type =
+          site.opcode == Bytecode.GETSTATIC && site.isResolved() ? site.resolvedClass() : null;
+      if (type != null && !type.isHidden() && VmClass.isInitialized(type)) {
+        VmField field = vm.classOf(type).field(site.memberName(), site.descriptor());
+        if (field != null && field.isStatic() && isBoundToBeHidden(field)) {
+          hideAgain(field);
+        }
+      }
+    }
+  }
+
+  private boolean isBoundToBeHidden(VmField field) {
+    Object value = field.isFinal() || field.isStable() ? field.read(field.holder.mirror()) : null;
+    if (value instanceof VmField.Bits number) {
+      return !statics.isKnown(field, number.value());
+    }
+    return value == VmField.NULL
+        || (value != null
+            && !mayLeadToMeans(value, field, MOST_HOLDERS)
+            && !mayBeConstant(value, statics.atBest(field, value, List.of()), new Recipes()));
+  }
+
+  /** Whether such an object is hidden, folded or left to each JVM goes by what a compile reads. */
+  private boolean mayLeadToMeans(Object value, VmField field, int depth) {
+    Class<?> type = value.getClass();
+    if (value instanceof VmField.Bits || value instanceof Class || value instanceof String) {
+      return false;
+    } else if (type.isArray()) {
+      return field.isStable() && !type.getComponentType().isPrimitive();
+    } else if (isHandle(value) || Statics.isMeans(value)) {
+      return true;
+    }
+    // C2 folds the finals of records, lambdas and some classes of the JDK's, and all stable fields.
+    boolean foldsFinals = value instanceof Record || type.isHidden() || isOfTheJdksCore(type);
+    for (; type != null; type = type.getSuperclass()) {
+      for (VmField part : vm.classOf(type).fields()) {
+        boolean isFolded = part.isStable() || (part.isFinal() && foldsFinals);
+        Object next = isFolded && !part.isStatic() ? part.read(value) : null;
+        if (next != null && (depth == 0 || mayLeadToMeans(next, part, depth - 1))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isOfTheJdksCore(Class<?> type) {
+    String name = type.getName();
+    return Origins.isOfTheJdk(type) && (name.startsWith("java.lang.") || !name.startsWith("java."));
   }
 
   /** For a static that an earlier seeder had to hide. A handle's users would suffer too much. */

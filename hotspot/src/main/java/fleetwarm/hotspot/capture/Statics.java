@@ -29,27 +29,39 @@ final class Statics {
   }
 
   Level ofNumber(VmField field, long number) {
-    String clean = cleanValuesOf(field);
-    return ifTrusted(
-        field,
-        clean != null ? CleanValues.hasNumber(clean, number) : isOffset(field, number),
-        Level.VALUE);
+    return ifTrusted(field, isKnown(field, number) ? Level.VALUE : Level.PRIVATE);
   }
 
   /** Takes the methods of the compile that has read it. */
   Level ofReference(VmField field, @Nullable Object value, List<Parsed> code) {
-    if (value == null) {
-      return Level.PRIVATE;
-    }
-    Class<?> holder = field.holder.mirror();
+    return value == null ? Level.PRIVATE : ifTrusted(field, atBest(field, value, code));
+  }
+
+  /** Tells whether a number may be published, unless the service can overwrite it. */
+  boolean isKnown(VmField field, long number) {
+    String clean = cleanValuesOf(field);
+    return clean != null ? CleanValues.hasNumber(clean, number) : isOffset(field, number);
+  }
+
+  /** How much of an object may be, likewise. */
+  Level atBest(VmField field, Object value, List<Parsed> code) {
     String clean = cleanValuesOf(field);
     if (clean != null) {
-      return ifTrusted(field, CleanValues.hasObject(clean, value), Level.VALUE);
+      return CleanValues.hasObject(clean, value) ? Level.VALUE : Level.PRIVATE;
     }
-    if (publicity.isEnumConstant(holder, field.name(), value) || isMeans(field, value, code)) {
-      return ifTrusted(field, true, Level.VALUE);
+    if (publicity.isEnumConstant(field.holder.mirror(), field.name(), value)
+        || isMeans(field, value, code)) {
+      return Level.VALUE;
     }
-    return ifTrusted(field, makingOf(field).fixesShapeOf(value), Level.SHAPE);
+    return makingOf(field).fixesShapeOf(value) ? Level.SHAPE : Level.PRIVATE;
+  }
+
+  /** Tells whether code reaches members, memory or vectors through an object. */
+  static boolean isMeans(Object value) {
+    Class<?> type = value.getClass();
+    return isAccessor(value)
+        || type.getName().endsWith(".misc.Unsafe")
+        || "jdk.incubator.vector".equals(type.getModule().getName());
   }
 
   /** Tells whether an access through an object is many times slower if that is no constant. */
@@ -73,8 +85,8 @@ final class Statics {
   }
 
   /** An instance takes no code that folds a static which its service may overwrite. */
-  private static Level ifTrusted(VmField field, boolean isKnown, Level level) {
-    return isKnown && FieldMarks.trust(field) ? level : Level.PRIVATE;
+  private static Level ifTrusted(VmField field, Level level) {
+    return level != Level.PRIVATE && FieldMarks.trust(field) ? level : Level.PRIVATE;
   }
 
   private static @Nullable String cleanValuesOf(VmField field) {

@@ -91,6 +91,16 @@ public final class Heir {
     return ripe.isEmpty() ? null : ripe.removeLast();
   }
 
+  /** Takes an estimate in place of the size of a method's code in an earlier release. */
+  public void expectSize(VmMethod method, int bytes) {
+    hook();
+    VmProfile profile = VmProfile.of(method);
+    if (profile != null) {
+      Marks.set(profile, Marks.CODE_BYTES, bytes);
+      Marks.set(profile, Marks.COLD, Marks.COLD);
+    }
+  }
+
   /**
    * Has a sweep's compile of a method inline little, which takes a third of the time. It is for one
    * that the service has stopped calling, and that is needed only during a start.
@@ -154,13 +164,19 @@ public final class Heir {
 
   private void accept(ProfileStore.Profiles profiles) {
     Heritage heritage = new Heritage(profiles.chunk().bytes());
-    Foresight.install();
-    hasHooks = true;
+    hook();
     boolean takesCounts = !profiles.isOfOtherTraffic() && !heritage.age.isOver(nowS());
     matcher = new ProfileMatcher(heritage, takesCounts);
     if (takesCounts) {
       respite.grant(true);
       age = new Heritage.Age(heritage.age.countedAtS(), heritage.age.releases() + 1);
+    }
+  }
+
+  private void hook() {
+    if (!hasHooks) {
+      Foresight.install();
+      hasHooks = true;
     }
   }
 

@@ -106,7 +106,6 @@ final class CompilePlan {
   }
 
   private final long hotHeat;
-  private final Pace pace;
   private final List<Replacement> replacements = new ArrayList<>();
 
   /** The warmest comes last. */
@@ -141,9 +140,8 @@ final class CompilePlan {
    *
    * @param hotHeat that at which the JVM would ask C2 by itself
    */
-  CompilePlan(long hotHeat, Pace pace) {
+  CompilePlan(long hotHeat) {
     this.hotHeat = hotHeat;
-    this.pace = pace;
   }
 
   Stage stage() {
@@ -165,7 +163,7 @@ final class CompilePlan {
     return stage == Stage.PROFILING ? hasInherited : stage != Stage.OPENING && stage != Stage.DONE;
   }
 
-  /** Whether it is amid a list in which callees come first. */
+  /** Whether it is amid a list of its own making, so that hot callers may still lack entries. */
   boolean lacksCallers() {
     return lacksCallers;
   }
@@ -269,12 +267,8 @@ final class CompilePlan {
     notesById = byId;
   }
 
-  /**
-   * Makes the requests that are due. Call it after each event, and often besides.
-   *
-   * @param cpuNs the processor time of the whole process so far
-   */
-  void advance(Jit jit, Phase phase, long nowNs, long cpuNs) {
+  /** Makes the requests that are due. Call it after each event, and often besides. */
+  void advance(Jit jit, Phase phase, long nowNs) {
     if (phase == Phase.PROFILING && stage != Stage.PROFILING) {
       beginWait(jit);
     } else if (phase != Phase.PROFILING && stage == Stage.PROFILING) {
@@ -298,7 +292,7 @@ final class CompilePlan {
         && stage != Stage.DONE
         && !reservesC2()
         && jit.backlog() == 0) {
-      sweep(jit, nowNs, cpuNs);
+      sweep(jit, nowNs);
     }
   }
 
@@ -317,9 +311,9 @@ final class CompilePlan {
 
   /** A seeder that has inherited no order takes one from its own profiles. */
   private void endWait(Jit jit) {
-    List<Method> methods = noteFirstCode(jit.methods(FullProfiles.ONCE_SETTLED));
+    List<Method> methods = noteFirstCode(jit.methods(ProfileWriter.LUKEWARM));
     if (!hasInherited) {
-      hottest.order(warmestFirst(methods, FullProfiles.ONCE_SETTLED), jit);
+      hottest.order(new Forecast(warmestFirst(methods, 0), jit));
       lacksCallers = true;
     }
     forgetRequests();
@@ -327,13 +321,11 @@ final class CompilePlan {
     stage = Stage.CATCHING_UP;
   }
 
-  private void sweep(Jit jit, long nowNs, long cpuNs) {
+  private void sweep(Jit jit, long nowNs) {
     if (stage == Stage.LUKEWARM && !lukewarm.isEmpty()) {
-      if (hurries || pace.allows(nowNs, cpuNs)) {
-        countCalls(jit, nowNs);
-        askForLukewarm(jit, nowNs);
-        busyNs = nowNs;
-      }
+      countCalls(jit, nowNs);
+      askForLukewarm(jit, nowNs);
+      busyNs = nowNs;
     } else if (stage == Stage.LUKEWARM && !early.isEmpty()) {
       if (hurries || nowNs - earlyNs >= EARLY_NS) {
         if (hurries || ++returns <= MOST_RETURNS) {
@@ -349,8 +341,8 @@ final class CompilePlan {
     } else if (hurries && askForHot(jit)) {
       busyNs = nowNs;
     } else if ((stage != Stage.LUKEWARM || looksAgain) && !leavesOutLukewarm && findLukewarm(jit)) {
-      // An heir's first list is made before its new methods have had their calls.
-      looksAgain = stage != Stage.LUKEWARM && jit.isHeir();
+      // The first list is made before new or rare methods have had their calls.
+      looksAgain = stage != Stage.LUKEWARM;
       stage = Stage.LUKEWARM;
     } else {
       stage = Stage.DONE;
@@ -404,7 +396,8 @@ final class CompilePlan {
 
   /** Passes over what other seeders have published meanwhile. */
   private void askForLukewarm(Jit jit, long nowNs) {
-    for (int left = jit.isHeir() ? HEIRS_BATCH : BATCH; left > 0 && !lukewarm.isEmpty(); ) {
+    for (int left = jit.isHeir() || disuse.hasSeenEnough() ? HEIRS_BATCH : BATCH;
+        left > 0 && !lukewarm.isEmpty(); ) {
       int next = lukewarm.size() - 1 - jit.pick(lukewarm.size());
       Method method = jit.method(lukewarm.get(next));
       if (method != null && !hurries && isStillLearning(method, jit)) {
@@ -447,7 +440,7 @@ final class CompilePlan {
 
   /** Once it is known which the service still calls, those go first. */
   private void countCalls(Jit jit, long nowNs) {
-    if (!jit.isHeir() || disuse.hasSeenEnough() || nowNs - nextCountNs < 0) {
+    if (disuse.hasSeenEnough() || nowNs - nextCountNs < 0) {
       return;
     }
     List<Long> silent = new ArrayList<>();

@@ -10,7 +10,6 @@ import fleetwarm.hotspot.heritage.ProfileWriter;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.install.Tripwires;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
-import fleetwarm.hotspot.machine.CpuTime;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.memory.MemoryBudget;
 import fleetwarm.hotspot.record.Compilation;
@@ -123,9 +122,7 @@ final class CompileReader implements Runnable {
     this.setup = setup;
     this.wake = wake;
     heir = new Heir(setup.profileStore());
-    int cores = Runtime.getRuntime().availableProcessors();
-    Pace pace = new Pace(cores, System.nanoTime(), CpuTime.ofProcessNs());
-    plan = new CompilePlan(VmFlags.get("Tier4InvocationThreshold"), pace);
+    plan = new CompilePlan(VmFlags.get("Tier4InvocationThreshold"));
     profileWriter = new ProfileWriter(setup.profileStore());
   }
 
@@ -268,7 +265,7 @@ final class CompileReader implements Runnable {
     }
     handOver(profiling.phase());
     profiling.inherit(session, plan);
-    plan.advance(jitOf(session), profiling.phase(), System.nanoTime(), CpuTime.ofProcessNs());
+    plan.advance(jitOf(session), profiling.phase(), System.nanoTime());
     profiling.reserveC2(plan.reservesC2());
     isThrough = heir.hasWaited() && plan.stage().hasHadAllHot() && !isCutShort;
     if (isThrough) {
@@ -318,7 +315,7 @@ final class CompileReader implements Runnable {
   }
 
   private Jit jitOf(Session session) {
-    return new LiveJit(session.vm, heir, setup.division());
+    return new LiveJit(session.vm, session.capturer, heir, setup.division());
   }
 
   /** Does the chores that need a list of all classes, each now and then. */

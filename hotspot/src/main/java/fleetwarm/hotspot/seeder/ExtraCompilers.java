@@ -20,6 +20,9 @@ final class ExtraCompilers implements AutoCloseable {
   /** The one thread that reads their records could not keep up with more. */
   private static final int MOST = 4;
 
+  /** A service loses least if its slow code waits for C2, and every start waits too. */
+  private static final int LEAST = 3;
+
   /** C2 is to have this share of the threads that want a core. */
   private static final double SHARE = 0.4;
 
@@ -45,7 +48,7 @@ final class ExtraCompilers implements AutoCloseable {
    */
   static int threadsFor(int cores, long ranNs, long waitedNs) {
     double busyThreads = (double) cores * (ranNs + waitedNs) / ranNs;
-    return Math.clamp((long) (SHARE * busyThreads), Math.min(cores, 2), MOST);
+    return Math.clamp((long) (SHARE * busyThreads), LEAST, MOST);
   }
 
   /** Call it often, on the thread that reads the records. */

@@ -48,8 +48,14 @@ interface Jit {
   /** Null once it is unloaded. */
   @Nullable Method method(long id);
 
-  /** For each of these, the versions of the methods that it calls often. */
-  List<List<Long>> callees(List<Method> callers);
+  /** One for each of these. */
+  List<Outline> outlines(List<Method> methods);
+
+  /** Has C2 take its code to be so large, until it has any. */
+  void expectSize(long id, int bytes);
+
+  /** Keeps C2 from folding the private statics that a method loads. */
+  void steerAhead(long id);
 
   /** How many compiles wait for C2. */
   int backlog();

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.seeder;
 
+import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.MethodState;
@@ -21,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a plan from this JVM, and passes its requests to the compilers. */
-record LiveJit(Vm vm, Heir heir, Division division) implements Jit {
+record LiveJit(Vm vm, Capturer capturer, Heir heir, Division division) implements Jit {
   /** With fewer, a loop is over before an instance could give its method any code. */
   private static final int SOME_CALLS = 3;
 
@@ -57,14 +58,30 @@ record LiveJit(Vm vm, Heir heir, Division division) implements Jit {
   }
 
   @Override
-  public List<List<Long>> callees(List<Method> callers) {
-    CallGraph graph = new CallGraph(vm);
-    List<List<Long>> callees = new ArrayList<>();
-    for (Method caller : callers) {
-      VmMethod method = vm.methodWith(caller.id());
-      callees.add(method == null ? List.of() : graph.calleesOf(method));
+  public List<Outline> outlines(List<Method> methods) {
+    Outlines reader = new Outlines(vm);
+    List<Outline> outlines = new ArrayList<>();
+    for (Method each : methods) {
+      VmMethod method = vm.methodWith(each.id());
+      outlines.add(method == null ? new Outline(1, 0, 0, 0, List.of()) : reader.of(method));
     }
-    return callees;
+    return outlines;
+  }
+
+  @Override
+  public void expectSize(long id, int bytes) {
+    VmMethod method = vm.methodWith(id);
+    if (method != null) {
+      heir.expectSize(method, bytes);
+    }
+  }
+
+  @Override
+  public void steerAhead(long id) {
+    VmMethod method = vm.methodWith(id);
+    if (method != null) {
+      capturer.steerAhead(method);
+    }
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class Bytecode {
   private static final int IREM = 112;
   private static final int IINC = 132;
   private static final int IFEQ = 153;
+  private static final int JSR = 168;
   private static final int TABLESWITCH = 170;
   private static final int LOOKUPSWITCH = 171;
   private static final int ANEWARRAY = 189;
@@ -46,6 +47,8 @@ public final class Bytecode {
   private static final int WIDE = 196;
   private static final int MULTIANEWARRAY = 197;
   private static final int IFNULL = 198;
+  private static final int GOTO_W = 200;
+  private static final int JSR_W = 201;
   private static final int VM_OPCODES = Unpublished.OPCODES;
 
   /** For each opcode of the VM, as four bytes, the one that a class file has in its place. */
@@ -223,7 +226,38 @@ public final class Bytecode {
     return (int) digest(0).prefix();
   }
 
-  int opcode(int at) {
+  /** One must start at that offset. */
+  public VmSite instruction(int at) {
+    return new VmSite(this, at);
+  }
+
+  /** Tells whether the instruction at an offset is a return or a throw. */
+  public boolean leaves(int at) {
+    return (opcode(at) > LOOKUPSWITCH && opcode(at) < GETSTATIC) || opcode(at) == ATHROW;
+  }
+
+  /** How many ways the instruction has to jump, if its record in a profile has so many counts. */
+  public int ways(int at, int counts) {
+    int opcode = opcode(at);
+    boolean jumps = (opcode >= IFEQ && opcode <= JSR) || (opcode >= IFNULL && opcode <= JSR_W);
+    return opcode == TABLESWITCH || opcode == LOOKUPSWITCH
+        ? counts
+        : jumps ? Math.min(1, counts) : 0;
+  }
+
+  /** Where the instruction at an offset jumps. A switch's default is its first way. */
+  public int target(int at, int way) {
+    int table = (at + 4) & ~3;
+    return at
+        + switch (opcode(at)) {
+          case TABLESWITCH -> s4(way == 0 ? table : table + 8 + 4 * way);
+          case LOOKUPSWITCH -> s4(way == 0 ? table : table + 4 + 8 * way);
+          case GOTO_W, JSR_W -> s4(at + 1);
+          default -> (short) (u1(at + 1) << 8 | u1(at + 2));
+        };
+  }
+
+  public int opcode(int at) {
     return OPCODES[4 * (bytes[at] & 0xFF)] & 0xFF;
   }
 
@@ -265,7 +299,8 @@ public final class Bytecode {
     };
   }
 
-  private int next(int at) {
+  /** The offset of the instruction after that at this one. */
+  public int next(int at) {
     int opcode = opcode(at);
     int length = LENGTHS[opcode] & 0xF;
     if (length != 0) {

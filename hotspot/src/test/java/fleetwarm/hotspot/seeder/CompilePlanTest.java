@@ -17,37 +17,54 @@ class CompilePlanTest {
   private static final String THREE_HOT = "9000 0 5\n8000 0 5\n7000 0 5";
 
   @Test
-  void payments_getsEachMethodOnce_andTheHotBeforeTheLukewarm() throws IOException {
+  void payments_getsEachMethodOnce_andOnlyHotOnesFirst() throws IOException {
     RecordedJit jit = afterAWait(payments());
 
     jit.runUntil(() -> !jit.plan.reservesC2());
     assertThat(jit.longestBacklog).isEqualTo(HottestFirst.BACKLOG);
+    assertThat(jit.entries).isNotEmpty().allMatch(id -> jit.get(id).heat() >= RecordedJit.HOT);
     finish(jit);
 
     assertThat(jit.entries).hasSameSizeAs(jit.all).doesNotHaveDuplicates();
-    assertThat(jit.entries.stream().map(id -> jit.get(id).heat() < RecordedJit.HOT).toList())
-        .isSorted();
   }
 
-  /** With one of two cores busy, it once took four minutes, and with both, ten. */
-  @ParameterizedTest
-  @CsvSource({"0.3, 45", "1, 60", "2, 90"})
-  void payments_isSeededSoonUnderAnyLoad(double busyCores, int seconds) throws IOException {
+  /** Beside a busy service it once took ten minutes. */
+  @Test
+  void payments_isSeededInLittleMoreThanC2sTime() throws IOException {
     RecordedJit jit = afterAWait(payments());
-    jit.busyCores = busyCores;
 
     finish(jit);
 
-    assertThat(jit.nowMs).isLessThan(seconds * 1000L);
+    assertThat(jit.nowMs).isLessThan(45_000);
   }
 
   @Test
-  void hotMethods_comeAfterTheirCallees_andOtherwiseTheHottestFirst() {
-    RecordedJit jit = afterAWait("9000 0 5 3\n8000 0 5 4 1\n7000 0 5 4\n6000 0 5");
+  void calleeThatAllItsCallersInline_isLeftToTheSweep_andSteeredBeforeThem() {
+    RecordedJit jit = afterAWait("9000 0 5\n9000 0 5 1");
 
+    assertThat(jit.plan.hasHottest()).isFalse();
+    assertThat(jit.steered).containsExactly(2L, 1L);
+    assertThat(jit.get(2).expectedBytes).isGreaterThan(jit.get(1).expectedBytes + 400);
     finish(jit);
+    assertThat(jit.entries).containsExactly(2L, 1L);
+  }
 
-    assertThat(jit.entries).containsExactly(4L, 3L, 1L, 2L);
+  @Test
+  void calleeThatIsTooLargeToInline_isAmongTheHottest_andNoPartOfItsCaller() {
+    RecordedJit jit = afterAWait("9000 0 30\n9000 0 5 1");
+
+    assertThat(jit.all).allMatch(method -> method.isQueued);
+    assertThat(jit.get(1).expectedBytes).isGreaterThan(2_500);
+    assertThat(jit.get(2).expectedBytes).isLessThan(1_000);
+  }
+
+  @Test
+  void hottest_goByTheirWorkForEachByte() {
+    RecordedJit jit = new RecordedJit("9000 0 90\n8000 0 5\n90000 0 20\n900000 0 5\n400 0 1");
+
+    Forecast forecast = new Forecast(jit.methods(0), jit);
+
+    assertThat(forecast.hottest(RecordedJit.HOT)).containsExactly(4L, 3L, 2L, 1L);
   }
 
   @Test
@@ -56,7 +73,7 @@ class CompilePlanTest {
 
     finish(jit);
 
-    assertThat(jit.entries).containsExactly(3L, 2L, 1L);
+    assertThat(jit.entries).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
   @Test
@@ -129,16 +146,18 @@ class CompilePlanTest {
     assertThat(jit.entries).containsExactly(1L, 2L, 3L);
   }
 
-  @Test
-  void heir_sweepsFirstWhatTheServiceStillCalls() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void sweep_takesFirstWhatTheServiceStillCalls_andSparesEffortOnTheRest(boolean isHeir) {
     RecordedJit jit = afterAWait("400 0 5\n".repeat(999) + "300 0 5");
-    jit.isHeir = true;
+    jit.isHeir = isHeir;
     jit.runUntil(() -> !jit.entries.isEmpty());
 
     jit.get(1000).line[0] += Disuse.ENOUGH_CALLS;
     finish(jit);
 
     assertThat(jit.entries.indexOf(1000L)).isBetween(0, 500);
+    assertThat(jit.spared).hasSizeGreaterThan(500).doesNotContain(1000L);
   }
 
   @Test
@@ -232,12 +251,12 @@ class CompilePlanTest {
 
   @Test
   void lacksCallers_fromTheEndOfTheWait_untilTheHottestAreThrough() {
-    RecordedJit jit = afterAWait("9000 0 5\n8000 0 5 1\n7000 0 5 2");
+    RecordedJit jit = afterAWait("9000 0 5\n".repeat(20));
     assertThat(jit.plan.lacksCallers()).isTrue();
 
     jit.runUntil(() -> !jit.plan.lacksCallers());
 
-    assertThat(jit.entries).startsWith(1L, 2L);
+    assertThat(jit.entries).hasSizeGreaterThan(20 - 2 * HottestFirst.BACKLOG);
     assertThat(jit.plan.hasHottest()).isFalse();
   }
 

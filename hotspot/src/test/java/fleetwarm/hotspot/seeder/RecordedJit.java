@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordedJit implements Jit {
   static final long HOT = 5_000;
+  private static final int BYTES_PER_MS = 100;
   private static final long MS = 1_000_000;
 
   static final class Recorded {
@@ -26,6 +27,7 @@ final class RecordedJit implements Jit {
     long version;
     int level = PROFILING;
     int compileId;
+    int expectedBytes;
     boolean isQueued;
 
     Recorded(long id, long[] line) {
@@ -44,22 +46,22 @@ final class RecordedJit implements Jit {
   }
 
   final List<Recorded> all = new ArrayList<>();
-  final CompilePlan plan = new CompilePlan(HOT, new Pace(2, 0, 0));
+  final CompilePlan plan = new CompilePlan(HOT);
 
   /** The methods whose compiles the plan has taken for entries, in their order. */
   final List<Long> entries = new ArrayList<>();
 
   final Set<Long> publishedByOthers = new HashSet<>();
+  final List<Long> steered = new ArrayList<>();
+  final Set<Long> spared = new HashSet<>();
   final Set<Long> tooEarly = new HashSet<>();
   Phase phase = Phase.OPENING;
   boolean isHeir;
-  double busyCores;
   long nowMs;
   int longestBacklog;
   private final Deque<Recorded> queue = new ArrayDeque<>();
   private @Nullable Recorded compiling;
   private long endMs;
-  private long cpuNs;
   private int lastCompileId;
   private long redefinitions;
 
@@ -111,7 +113,6 @@ final class RecordedJit implements Jit {
   private void step() {
     long tookMs = compiling == null ? 50 : Math.min(50, endMs - nowMs);
     nowMs += tookMs;
-    cpuNs += (long) (tookMs * MS * (busyCores + (compiling == null ? 0 : 1)));
     if (compiling != null && nowMs >= endMs) {
       compiling.isQueued = false;
       compiling.level = OPTIMIZED;
@@ -121,7 +122,7 @@ final class RecordedJit implements Jit {
       }
       compiling = null;
     }
-    plan.advance(this, phase, nowMs * MS, cpuNs);
+    plan.advance(this, phase, nowMs * MS);
     longestBacklog = Math.max(longestBacklog, queue.size());
     if (compiling == null && !queue.isEmpty()) {
       compiling = queue.removeLast();
@@ -147,8 +148,28 @@ final class RecordedJit implements Jit {
   }
 
   @Override
-  public List<List<Long>> callees(List<Method> callers) {
-    return callers.stream().map(caller -> get(caller.id()).callees()).toList();
+  public List<Outline> outlines(List<Method> methods) {
+    return methods.stream().map(method -> outlineOf(get(method.id()))).toList();
+  }
+
+  /** Each call is as much work as another, and goes on to each callee that has as many. */
+  private Outline outlineOf(Recorded it) {
+    List<Outline.Call> calls = new ArrayList<>();
+    for (long callee : it.callees()) {
+      long count = Math.min(it.heat(), get(callee).heat());
+      calls.add(new Outline.Call(callee, count, count));
+    }
+    return new Outline(it.heat(), 20 * it.heat(), (int) it.line[2] * BYTES_PER_MS, 100, calls);
+  }
+
+  @Override
+  public void expectSize(long id, int bytes) {
+    get(id).expectedBytes = bytes;
+  }
+
+  @Override
+  public void steerAhead(long id) {
+    steered.add(id);
   }
 
   @Override
@@ -200,7 +221,9 @@ final class RecordedJit implements Jit {
   }
 
   @Override
-  public void spareEffortOn(long id) {}
+  public void spareEffortOn(long id) {
+    spared.add(id);
+  }
 
   @Override
   public boolean giveWay(long id, int compileId, int level) {
