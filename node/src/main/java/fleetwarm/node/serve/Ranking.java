@@ -19,6 +19,9 @@ import java.util.Map;
  * published it. How many published it only breaks ties, so odd publishers gain nothing by numbers
  * once anybody has rejected their code. A pack keeps one place for the newest variant that nobody
  * has reported on: it comes from an instance that could use none of the others.
+ *
+ * <p>A variant that nearly all install keeps the others out, but not a later one that nobody has
+ * rejected. Its installs may be from before a seeder compiled the routine again.
  */
 final class Ranking {
   /** The share of a variant with no reports, which counts as one report. */
@@ -47,6 +50,10 @@ final class Ranking {
 
     long arrival() {
       return listings.stream().mapToLong(Listing::arrival).max().orElseThrow();
+    }
+
+    long debut() {
+      return listings.stream().mapToLong(Listing::arrival).min().orElseThrow();
     }
 
     boolean isTrusted() {
@@ -93,7 +100,13 @@ final class Ranking {
     List<Variant> ranked = rank(routine);
     Variant best = ranked.get(0);
     if (best.ofCohort() && best.isTrusted()) {
-      return List.of(best);
+      Variant newest =
+          ranked.stream()
+              .filter(variant -> variant.ofCohort() && variant.tally().rejections() == 0)
+              .filter(variant -> variant.debut() > best.debut())
+              .max(comparingLong(Variant::debut))
+              .orElse(null);
+      return newest == null ? List.of(best) : List.of(best, newest);
     }
     boolean contested = ranked.stream().anyMatch(variant -> variant.tally().rejections() > 0);
     if (!contested && best.ofCohort()) {

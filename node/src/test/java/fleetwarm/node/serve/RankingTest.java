@@ -41,9 +41,30 @@ class RankingTest {
 
   @Test
   void choose_everyoneInstallsTheBest_shipsItAlone() {
+    publish(2, "ours", 5);
+    publish(1, "ours", 1);
+    publish(2, "ours", 1);
+    report(1, true, 5);
+    assertThat(chosen()).containsExactly(1L);
+  }
+
+  @Test
+  void choose_laterVariantOfATrustedOne_shipsUntilItHasTakenOver() {
+    publish(1, "ours", 1);
+    report(1, true, 3);
+    publish(2, "ours", 1);
+    publish(3, "ours", 1);
+    assertThat(chosen()).containsExactly(1L, 3L);
+    report(3, true, 4);
+    assertThat(chosen()).containsExactly(3L);
+  }
+
+  @Test
+  void choose_laterVariantIsRejected_shipsTheTrustedOneAlone() {
     publish(1, "ours", 1);
     publish(2, "ours", 5);
     report(1, true, 5);
+    report(2, false, 1);
     assertThat(chosen()).containsExactly(1L);
   }
 
