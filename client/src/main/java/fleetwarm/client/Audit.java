@@ -92,7 +92,7 @@ final class Audit {
         backoff.reset();
       } else if (isAsked()) {
         freshUntilNs = beganNs;
-        dueNs = Clock.after(backoff.nextMs());
+        dueNs = Clock.after(sender.pauseMs(backoff));
       }
     }
     return passes;

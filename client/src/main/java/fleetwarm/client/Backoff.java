@@ -24,6 +24,14 @@ public final class Backoff {
     return pauseMs;
   }
 
+  boolean isAtItsLongest() {
+    return boundMs == LAST_MS;
+  }
+
+  void skipToTheLongest() {
+    boundMs = LAST_MS;
+  }
+
   void reset() {
     boundMs = FIRST_MS;
   }

@@ -25,6 +25,9 @@ public final class Bearings {
 
   private static final String SEVERAL = "the cache's addresses lead to several clusters";
 
+  /** It goes with the bearings, so that the clients of a process share one. */
+  final Budget budget = new Budget(System.nanoTime());
+
   private final Places places;
   private final HomeRule homeRule;
   private final boolean isFixed;

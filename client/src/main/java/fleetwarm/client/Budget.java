@@ -4,13 +4,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What one client may spend on hedges and retries, and which nodes have asked to be left alone.
+ * What one process may spend on hedges and retries, and which nodes have asked one of its jobs to
+ * leave them alone.
  *
- * <p>A {@link Race} may always ask one node more than a minority, since the promises need that
- * much. Each further node takes tokens, and so does each hedge that has replaced a held poll. Only
- * those can leave the budget in debt. It is handed the time, and belongs to one thread.
+ * <p>A {@link Race} may always ask one node more than a minority, and any job may try again after
+ * the longest {@link Backoff}, since the promises need that much. Each further node takes tokens,
+ * and so does each sooner retry, and each hedge that has replaced a held poll. Only those hedges
+ * can leave the budget in debt. While it is spent, reports and measurements are not sent.
+ *
+ * <p>It is handed the time. Each belongs to one job's thread, and {@linkplain #forAJob shares} its
+ * tokens. A node that is too busy for publishes may still serve polls, so rests are not shared.
  */
 final class Budget {
   /** For a further node while the last is silent, which is how an overloaded one looks. */
@@ -24,19 +30,28 @@ final class Budget {
   private final Map<Integer, Long> restsUntilNs = new HashMap<>();
 
   /** When it had or will have no token and no debt. */
-  private long emptyAtNs;
+  private final AtomicLong emptyAtNs;
 
   Budget(long nowNs) {
     this(TOKENS, nowNs);
   }
 
   Budget(int tokens, long nowNs) {
-    capacityNs = tokens * TOKEN_NS;
-    emptyAtNs = nowNs - capacityNs;
+    this(tokens * TOKEN_NS, new AtomicLong(nowNs - tokens * TOKEN_NS));
+  }
+
+  private Budget(long capacityNs, AtomicLong emptyAtNs) {
+    this.capacityNs = capacityNs;
+    this.emptyAtNs = emptyAtNs;
+  }
+
+  /** Any thread may call this. */
+  Budget forAJob() {
+    return new Budget(capacityNs, emptyAtNs);
   }
 
   boolean trySpend(int tokens, long nowNs) {
-    boolean hasThem = nowNs - emptyAtNs >= tokens * TOKEN_NS;
+    boolean hasThem = nowNs - emptyAtNs.get() >= tokens * TOKEN_NS;
     if (hasThem) {
       spend(tokens, nowNs);
     }
@@ -44,12 +59,28 @@ final class Budget {
   }
 
   void spend(int tokens, long nowNs) {
-    long leftNs = Math.min(nowNs - emptyAtNs, capacityNs) - tokens * TOKEN_NS;
-    emptyAtNs = nowNs - Math.max(leftNs, -MOST_DEBT * TOKEN_NS);
+    long beforeNs;
+    long leftNs;
+    do {
+      beforeNs = emptyAtNs.get();
+      leftNs = Math.min(nowNs - beforeNs, capacityNs) - tokens * TOKEN_NS;
+    } while (!emptyAtNs.compareAndSet(beforeNs, nowNs - Math.max(leftNs, -MOST_DEBT * TOKEN_NS)));
+  }
+
+  boolean isSpent(long nowNs) {
+    return nowNs - emptyAtNs.get() < TOKEN_NS;
   }
 
   boolean isInDebt(long nowNs) {
-    return nowNs - emptyAtNs < 0;
+    return nowNs - emptyAtNs.get() < 0;
+  }
+
+  /** The pause before a retry, given the delay that a node has named, or 0. */
+  int pauseMs(Backoff backoff, int namedMs, long nowNs) {
+    if (namedMs > 0 || (!backoff.isAtItsLongest() && !trySpend(1, nowNs))) {
+      backoff.skipToTheLongest();
+    }
+    return Math.max(backoff.nextMs(), namedMs);
   }
 
   void rest(int node, long untilNs) {

@@ -28,8 +28,9 @@ public final class Comparison implements Runnable {
   public void run() {
     try {
       Backoff backoff = new Backoff();
+      Budget budget = links.network.newBudget();
       for (int tries = 1; !compare() && tries < TRIES; tries++) {
-        Threads.sleep(backoff.nextMs());
+        Threads.sleep(budget.pauseMs(backoff, 0, System.nanoTime()));
       }
     } catch (RuntimeException | Error e) {
       shared.inbox.failed("finding the nearest build", e);

@@ -6,6 +6,7 @@ import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets answers of one frame from any node, and stays with a node while it serves well. It drives
@@ -22,11 +23,24 @@ public final class Fetcher {
   }
 
   private final Links links;
+
+  /** Null for a tool, which asks every node each time. */
+  private final @Nullable Budget shared;
+
   private SocketNodes nodes;
   private Pace pace;
   private int node;
 
-  public Fetcher(Links links, int first) {
+  Fetcher(Links links, int first) {
+    this(links, first, links.network.newBudget());
+  }
+
+  public static Fetcher forATool(Links links, int first) {
+    return new Fetcher(links, first, null);
+  }
+
+  private Fetcher(Links links, int first, @Nullable Budget shared) {
+    this.shared = shared;
     this.links = links;
     nodes = new SocketNodes(links.all());
     pace = new Pace(links.size(), System.nanoTime());
@@ -49,16 +63,21 @@ public final class Fetcher {
   private <T extends Answer> T fetchOnce(Request request, Class<T> wanted, long deadlineNs)
       throws IOException, InterruptedException {
     links.renew();
+    Budget budget =
+        shared != null ? shared : new Budget(links.size() * Budget.HEDGE_TOKENS, System.nanoTime());
     if (!links.all().equals(nodes.links)) {
       nodes = new SocketNodes(links.all());
       pace = new Pace(links.size(), System.nanoTime());
       node = 0;
+      budget.endRests();
+    } else if (budget.leastRestNs(nodes.size(), System.nanoTime()) > 0) {
+      throw new IOException("every node is busy");
     }
     for (List<Integer> broken = new ArrayList<>(); ; ) {
       List<Integer> order = Race.inTurn(node, nodes.size());
       order.removeAll(broken);
-      Budget forAll = new Budget(order.size() * Budget.HEDGE_TOKENS, System.nanoTime());
-      Race race = new Race(nodes, order, forAll, request, wanted, deadlineNs, Chance.RANDOM);
+      order = budget.withoutResting(order, System.nanoTime());
+      Race race = new Race(nodes, order, budget, request, wanted, deadlineNs, Chance.RANDOM);
       Download download = new Download(race, pace);
       Event end = drive(download, deadlineNs);
       node = download.hasBegun() ? download.node : order.get(0);

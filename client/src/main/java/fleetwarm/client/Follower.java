@@ -23,7 +23,8 @@ final class Follower implements Runnable {
     this.shared = shared;
     links = Links.shuffled(network);
     nodes = new SocketNodes(links.all());
-    following = new Following(config, shared, nodes, Chance.RANDOM, System.nanoTime());
+    following =
+        new Following(config, shared, network.newBudget(), nodes, Chance.RANDOM, System.nanoTime());
     Address relayAt = config.approach().relay();
     relay = relayAt == null ? null : new RelayReader(relayAt, network, shared.inbox);
   }

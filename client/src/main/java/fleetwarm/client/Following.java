@@ -3,6 +3,7 @@ package fleetwarm.client;
 import fleetwarm.client.Download.Event;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Received;
@@ -43,7 +44,7 @@ public final class Following {
   /** With as much again at random, the pause between polls while no node has room to hold one. */
   private static final int FULL_NODE_MS = 500;
 
-  /** Nodes answer at once about a revoked build. A fifth at random spreads its instances. */
+  /** Between confirmations that no node holds. A fifth at random spreads a build's instances. */
   private static final int REVOKED_POLL_MS = 1_000;
 
   /** When it asks its first node again. A node that is back so gets its share gradually. */
@@ -97,6 +98,16 @@ public final class Following {
   }
 
   Following(CacheClient.Config config, SharedState shared, Nodes nodes, Random random, long nowNs) {
+    this(config, shared, new Budget(nowNs), nodes, random, nowNs);
+  }
+
+  Following(
+      CacheClient.Config config,
+      SharedState shared,
+      Budget budget,
+      Nodes nodes,
+      Random random,
+      long nowNs) {
     this.config = config;
     this.shared = shared;
     this.nodes = nodes;
@@ -105,7 +116,7 @@ public final class Following {
     meters = shared.meters;
     reader = new SegmentReader(config.fingerprint(), shared.catalog, shared.feedBudgetBytes());
     backoff = new Backoff(random);
-    budget = new Budget(nowNs);
+    this.budget = budget;
     side = new SidePolls(config, shared, budget, random, nowNs);
     pace = new Pace(nodes.size(), nowNs);
     resumeNs = nowNs;
@@ -303,8 +314,10 @@ public final class Following {
     if (event != Event.DONE) {
       nodes.keepOnly(null);
     }
-    emptyAnswers = 0; // No long poll, as a confirmation must be repeated.
-    stay(nowNs + (REVOKED_POLL_MS - random.nextInt(REVOKED_POLL_MS / 5)) * MS);
+    // The first confirmation is answered at once. A node holds the others until a tool counts.
+    emptyAnswers = toldState.equals(Census.REVOKED) ? Heartbeat.QUIET_POLLS : 0;
+    justBooted = false;
+    stay(askedNs + (REVOKED_POLL_MS - random.nextInt(REVOKED_POLL_MS / 5)) * MS);
     inbox.crowd(1);
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * them, but only the job's own renews them, between two requests.
  */
 public final class Links {
-  private final Network network;
+  final Network network;
+
   private final boolean isShuffled;
   private List<Place> places;
   private volatile List<Link> all;

@@ -44,7 +44,9 @@ public final class MajoritySender {
   private final Bearings bearings;
   private final Diagnosis diagnosis;
   private final Patience patience = new Patience(LEAST_PATIENCE_MS);
+  private final Budget budget;
   private long epoch;
+  private int namedDelayMs;
   private long lackingInARow;
   private String whyCutOff = "";
 
@@ -53,6 +55,7 @@ public final class MajoritySender {
     links = Links.inOrder(network);
     directory = network.directory;
     bearings = network.bearings;
+    budget = network.newBudget();
     diagnosis = new Diagnosis(links.size(), network, warnings);
   }
 
@@ -64,6 +67,16 @@ public final class MajoritySender {
   /** Why the last attempt did not reach a majority, or the empty string if it may have. */
   String whyCutOff() {
     return whyCutOff;
+  }
+
+  /** How long to wait after an attempt has failed. */
+  int pauseMs(Backoff backoff) {
+    return budget.pauseMs(backoff, namedDelayMs, System.nanoTime());
+  }
+
+  /** Whether to leave out what the nodes can do without. */
+  boolean isSparing() {
+    return budget.isSpent(System.nanoTime());
   }
 
   public Outcome deliver(Parcel parcel) throws InterruptedException {
@@ -235,6 +248,7 @@ public final class MajoritySender {
     int willing = links.size();
     int inReach = links.size();
     whyCutOff = "";
+    namedDelayMs = 0;
     while (attempt.state() == PublishAttempt.State.PENDING) {
       Call call = broadcast.next();
       if (call == null) {
@@ -250,6 +264,7 @@ public final class MajoritySender {
         continue;
       }
       diagnosis.heard(call.link, call.answer());
+      namedDelayMs = Math.max(namedDelayMs, call.delayMs());
       if (call.answer() instanceof Answer.Refused refused
           && refused.reason() == Answer.Reason.NOT_READY) {
         // It may have been replaced, and its name lead elsewhere by now.

@@ -19,6 +19,9 @@ public final class MeasurementSender {
 
   /** Tries each node once, as the next measurement will do as well. */
   public void send(Measurement measurement) throws InterruptedException {
+    if (network.newBudget().isSpent(System.nanoTime())) {
+      return;
+    }
     links.renew();
     Request request = new Request.Measure(config.fingerprint(), measurement);
     Broadcast broadcast = new Broadcast(links.all(), request, Clock.after(PATIENCE_MS));

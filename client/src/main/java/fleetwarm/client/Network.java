@@ -70,6 +70,10 @@ public final class Network {
     return sealer;
   }
 
+  Budget newBudget() {
+    return bearings.budget.forAJob();
+  }
+
   /** A new link to every address. Each job has its own, so that none waits behind another. */
   List<Link> newLinks() {
     return linksTo(bearings.toCall());

@@ -137,7 +137,7 @@ public final class ProfileStore implements Runnable, AutoCloseable {
             : sender.deliver(parcel) != MajoritySender.Outcome.FAILED) {
           return;
         }
-        Threads.sleep(backoff.nextMs());
+        Threads.sleep(sender.pauseMs(backoff));
       }
     } finally {
       opened.close();

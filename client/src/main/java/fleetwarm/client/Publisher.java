@@ -141,7 +141,7 @@ final class Publisher extends Thread {
 
   /** Returns false if that failed. */
   private boolean settleLoans() throws InterruptedException {
-    loansRetryNs = Clock.after(loansBackoff.nextMs());
+    loansRetryNs = Clock.after(IDLE_CHECK_MS); // In case this throws.
     Republisher known = republisher;
     republisher =
         known = known != null ? known : new Republisher(config, network, borrowed, sender);
@@ -154,8 +154,8 @@ final class Publisher extends Thread {
     }
     if (settled) {
       loansBackoff.reset();
-      loansRetryNs = System.nanoTime();
     }
+    loansRetryNs = Clock.after(settled ? 0 : sender.pauseMs(loansBackoff));
     return settled;
   }
 
@@ -269,7 +269,7 @@ final class Publisher extends Thread {
   }
 
   private void pause(int factor) {
-    retryNs = Clock.after((long) factor * backoff.nextMs());
+    retryNs = Clock.after((long) factor * sender.pauseMs(backoff));
   }
 
   private List<Publication> pack(Parcel parcel) {
@@ -363,7 +363,7 @@ final class Publisher extends Thread {
 
   private void sendReport() throws InterruptedException {
     List<Request.Outcome> outcomes = reports.take();
-    if (!outcomes.isEmpty() && network.meters.reachable) {
+    if (!outcomes.isEmpty() && network.meters.reachable && !sender.isSparing()) {
       sender.report(outcomes);
     }
   }

@@ -68,6 +68,10 @@ final class FakeNode implements AutoCloseable {
   final List<Boolean> orderlyEnds = new CopyOnWriteArrayList<>();
 
   volatile Fault fault = Fault.NONE;
+
+  /** Whether its answers ask for a second's rest. */
+  volatile boolean namesDelay;
+
   volatile long epoch;
 
   /** The members, or none if their names lead nowhere. */
@@ -360,8 +364,14 @@ final class FakeNode implements AutoCloseable {
     }
   }
 
-  private static byte[] response(int status, byte[] body) {
-    String head = "HTTP/1.1 " + status + " X\r\ncontent-length: " + body.length + "\r\n\r\n";
+  private byte[] response(int status, byte[] body) {
+    String head =
+        "HTTP/1.1 "
+            + status
+            + (namesDelay ? " X\r\nretry-after: 1" : " X")
+            + "\r\ncontent-length: "
+            + body.length
+            + "\r\n\r\n";
     return new ByteWriter().raw(head.getBytes(ISO_8859_1)).raw(body).toByteArray();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.client.ModelCache.Asked;
 import fleetwarm.client.ModelCache.Health;
 import fleetwarm.protocol.Census;
+import fleetwarm.protocol.Heartbeat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,20 @@ class FollowingTest {
     assertThat(cache.requests)
         .extracting(asked -> asked.follow().state())
         .containsExactly(Census.REVOKED, Census.REVOKED, Census.REVOKED);
+  }
+
+  @Test
+  void revocation_isConfirmed_letsTheNodeHoldTheNextPoll() {
+    boot();
+    cache.isRevoked = true;
+    cache.msUntil(cache.shared.inbox::isRevoked);
+    cache.shared.warmth.noteDrop();
+    cache.requests.clear();
+    cache.msUntil(() -> cache.requests.size() == 2);
+
+    assertThat(cache.requests)
+        .extracting(asked -> Heartbeat.mostFor(asked.follow()) > 0)
+        .containsExactly(false, true);
   }
 
   @Test

@@ -23,7 +23,7 @@ public final class Heartbeat {
   public static final int LONGEST_WAIT_MS = 20_000;
 
   /** A feed that has brought nothing in so many polls is probably idle. */
-  private static final int QUIET_POLLS = 4;
+  public static final int QUIET_POLLS = 4;
 
   private Heartbeat() {}
 

@@ -96,7 +96,7 @@ public final class CacheAdmin implements AutoCloseable {
     network.sealer();
     links = Links.inOrder(network);
     this.timeoutMs = timeoutMs;
-    fetcher = new Fetcher(links, Chance.RANDOM.nextInt(links.size()));
+    fetcher = Fetcher.forATool(links, Chance.RANDOM.nextInt(links.size()));
   }
 
   /**
