@@ -47,7 +47,7 @@ public final class StatusPages {
   private List<NodeStatus.Build> wantedIn(NodeStatus status) {
     List<NodeStatus.Build> builds = new ArrayList<>();
     for (NodeStatus.Build build : status.builds()) {
-      if (wanted.covers(build.notes())) {
+      if (wanted.covers(build.fingerprint(), build.notes())) {
         builds.add(build);
       }
     }

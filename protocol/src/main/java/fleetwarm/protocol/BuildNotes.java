@@ -161,7 +161,19 @@ public record BuildNotes(List<Note> notes) {
 
   /** Whether it has this name, or a run of it. */
   public boolean mentions(String name) {
-    return namedAtS(name, notes) >= 0 || !runs(name).isEmpty();
+    return mentioned().contains(name);
+  }
+
+  /** The names that it {@link #mentions}, some more than once. */
+  public List<String> mentioned() {
+    List<String> mentioned = new ArrayList<>();
+    for (Note note : notes) {
+      Run run = Run.of(note);
+      if (run != null || note.kind() == Note.Kind.NAME) {
+        mentioned.add(run != null ? run.name() : note.text());
+      }
+    }
+    return mentioned;
   }
 
   /** When the build got its latest name; 0 if it has none. */

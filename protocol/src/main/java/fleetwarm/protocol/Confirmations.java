@@ -17,7 +17,10 @@ import java.util.Map;
  */
 public record Confirmations(Member member, boolean isRevoked, Map<Long, Long> agesMs)
     implements Answer {
-  /** An instance repeats its confirmation each second. One that has ended is listed so long. */
+  /**
+   * While a tool asks, an instance repeats its confirmation each second. One that has ended is
+   * listed so long.
+   */
   public static final int LIFE_MS = 3_000;
 
   static final int KIND = 13;

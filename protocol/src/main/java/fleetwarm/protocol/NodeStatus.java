@@ -31,7 +31,7 @@ public record NodeStatus(
   /** Joins a state to the reason why the node or a build has no room. */
   public static final String FULL = ", but full: ";
 
-  /** Among those reasons, it comes before the {@link Scope#ownerOf owners} that it is about. */
+  /** Among those reasons, it has a client ask for pages. Earlier releases look for these words. */
   public static final String CROWDED =
       "its status leaves out the least used builds whose fingerprints end in ";
 

@@ -5,6 +5,7 @@ import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -311,9 +312,18 @@ public sealed interface Request {
       this("");
     }
 
-    /** With a name it asks only for the builds that mention it. A node of 0.6 cannot read that. */
-    public boolean covers(BuildNotes build) {
-      return name.isEmpty() || build.mentions(name);
+    /**
+     * With a name it asks only for the builds that mention it, or whose fingerprints begin with it.
+     * A node of 0.6 cannot read that, and one of 160ad050 lists only the former.
+     */
+    public boolean covers(Hash fingerprint, BuildNotes notes) {
+      return name.isEmpty()
+          || notes.mentions(name)
+          || (mayBeDigits() && fingerprint.toString().startsWith(name.toLowerCase(Locale.ROOT)));
+    }
+
+    public boolean mayBeDigits() {
+      return name.matches("\\p{XDigit}{8,64}");
     }
 
     @Override

@@ -73,6 +73,11 @@ public final class Scope {
     return service;
   }
 
+  /** The {@linkplain #ownerOf owner} of the builds that it reaches; null if it reaches all. */
+  public @Nullable String owner() {
+    return owner;
+  }
+
   public boolean admits(Hash fingerprint) {
     return owner == null || owner.equals(ownerOf(fingerprint));
   }

@@ -90,7 +90,7 @@ final class RevokeCommand extends CacheCommand {
     checkOptions(command);
     PrintWriter out = command.getOut();
     try (CacheAdmin admin = cache.connect()) {
-      Survey survey = survey(admin, wanted);
+      Survey survey = surveyOfTheWanted(admin);
       RevokePlan plan = RevokePlan.of(survey, wanted);
       List<Build> builds = new ArrayList<>(plan.builds());
       revoke(admin, builds, out);
@@ -139,9 +139,15 @@ final class RevokeCommand extends CacheCommand {
     out.flush();
   }
 
-  private static Survey survey(CacheAdmin admin, @Nullable String wanted)
+  /** Nothing waits for a list of all builds, unless the nodes cannot search for digits. */
+  private Survey surveyOfTheWanted(CacheAdmin admin) throws IOException, InterruptedException {
+    Survey found = survey(admin, wanted);
+    return found.builds().isEmpty() && Survey.mayBeDigits(wanted) ? survey(admin, "") : found;
+  }
+
+  private static Survey survey(CacheAdmin admin, String name)
       throws IOException, InterruptedException {
-    return Survey.ofMajority(Survey.ask(admin, wanted, /* hurries= */ true)).byMajority();
+    return Survey.ofMajority(admin.status(name, /* hurries= */ true)).byMajority();
   }
 
   private void tellOfUnknownCode(Survey survey, List<Build> revoked, PrintWriter out) {
@@ -153,14 +159,17 @@ final class RevokeCommand extends CacheCommand {
     }
   }
 
-  /** Given a name, it returns a survey of all builds from after the stand-ins were revoked. */
+  /**
+   * Given a name or a release, it returns a survey of all builds from after the stand-ins were
+   * revoked.
+   */
   private Survey revokeReleases(CacheAdmin admin, Set<Hash> standIns, Survey first)
       throws IOException, InterruptedException {
     try {
       for (Hash standIn : standIns) {
         admin.revoke(new Build(standIn, 0, 0, 0, 0, 0, BuildNotes.NONE));
       }
-      return first.named(wanted).isEmpty() ? first : survey(admin, null);
+      return first.named(wanted).isEmpty() && standIns.isEmpty() ? first : survey(admin, "");
     } catch (IOException e) {
       throw new IOException(
           "the revocation is saved, but may not cover later builds of this release, so run this again: "

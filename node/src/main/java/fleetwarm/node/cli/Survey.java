@@ -10,6 +10,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,8 +61,8 @@ final class Survey {
     return admin.status(wanted == null || mayBeDigits(wanted) ? "" : wanted, hurries);
   }
 
-  private static boolean mayBeDigits(String wanted) {
-    return wanted.matches("\\p{XDigit}{8,64}");
+  static boolean mayBeDigits(String wanted) {
+    return new Request.Status(wanted).mayBeDigits();
   }
 
   /** A survey that has seen everything that is saved of the wanted builds, pins among it. */

@@ -5,6 +5,7 @@ import fleetwarm.node.serve.Reply;
 import fleetwarm.node.serve.Service;
 import fleetwarm.node.serve.Stretch;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Incoming;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.Request;
@@ -48,7 +49,8 @@ final class ClientReply implements Reply {
   /** Has the service answer. A full node holds no poll, and refuses those that are too many. */
   void ask(Service service) {
     boolean isPoll =
-        incoming.request() instanceof Request.Follow any && any.cursor().position().length > 0;
+        incoming.request() instanceof Request.Follow any
+            && (any.cursor().position().length > 0 || Heartbeat.mostFor(any) > 0);
     if (!responder.tryWait(isPoll)) {
       answer(TOO_MANY_WAITING);
     } else if (!(incoming.request() instanceof Request.Follow follow)) {

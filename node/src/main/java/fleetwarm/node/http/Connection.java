@@ -300,13 +300,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   @Override
   public synchronized <T> void listIn(Map<Object, T> open, T value) {
     if (socket.isOpen()) {
-      listedIn = open;
       open.put(this, value);
+      unlistUnless(open);
+      listedIn = open;
     }
   }
 
-  private synchronized void unlist() {
-    if (listedIn != null) {
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void unlistUnless(@Nullable Map<Object, ?> kept) {
+    if (listedIn != null && listedIn != kept) {
       listedIn.remove(this);
     }
   }
@@ -411,7 +413,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> implement
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     uncount();
-    unlist();
+    unlistUnless(null);
     // A request that is being worked on holds its memory until it is answered.
     if (!answering) {
       room.release();

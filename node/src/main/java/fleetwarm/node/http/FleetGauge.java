@@ -1,7 +1,6 @@
 package fleetwarm.node.http;
 
 import fleetwarm.node.serve.Gauges;
-import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
@@ -25,8 +24,8 @@ final class FleetGauge {
     Map<String, String> services = new HashMap<>();
     gauges.services().forEach((build, service) -> services.put(keyOf(build), service));
     for (NodeStatus.Build build : builds) {
-      if (!serviceOf(build).isEmpty()) {
-        services.put(keyOf(build.fingerprint()), serviceOf(build));
+      if (!Gauges.serviceOf(build).isEmpty()) {
+        services.put(keyOf(build.fingerprint()), Gauges.serviceOf(build));
       }
     }
     Map<String, Set<String>> shown = new HashMap<>();
@@ -53,12 +52,6 @@ final class FleetGauge {
   private static String keyOf(Hash fingerprint) {
     String owner = Scope.ownerOf(fingerprint);
     return owner.isEmpty() ? fingerprint.toString() : owner;
-  }
-
-  static String serviceOf(NodeStatus.Build build) {
-    return Scope.ownerOf(build.fingerprint()).isEmpty()
-        ? build.notes().names().stream().map(BuildName::stemOf).findFirst().orElse("")
-        : build.service();
   }
 
   /** The details after a semicolon are for those who have a key. */

@@ -9,7 +9,6 @@ import fleetwarm.node.serve.Steps;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Request;
-import fleetwarm.protocol.Scope;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -105,14 +104,13 @@ final class Metrics {
   }
 
   synchronized String text(NodeStatus status, Gauges now) {
-    setStatus(status, now.builds());
+    setStatus(status, now);
     setPeers(status.peers());
     setRoom(now);
     setNotes(status.builds());
-    setServices(status.builds(), now.builds());
+    setServices(now.serviceBytes());
     savings.set(now.savings(), status.builds());
-    plainStarts.know(
-        status.builds().stream().map(FleetGauge::serviceOf).collect(Collectors.toSet()));
+    plainStarts.know(status.builds().stream().map(Gauges::serviceOf).collect(Collectors.toSet()));
     FleetGauge.set(
         gauge(
             "instances",
@@ -130,15 +128,13 @@ final class Metrics {
     return out.toString(UTF_8);
   }
 
-  private void setStatus(NodeStatus status, List<Gauges.Size> builds) {
+  private void setStatus(NodeStatus status, Gauges now) {
     gauge("ready", "1 once the node has caught up, unless it turns instances away.")
         .set(status.takesInstances() ? 1 : 0);
     gauge("members", "The cluster's members, as this node knows them.")
         .set(status.member().clusterSize());
-    gauge("builds", "Builds that have entries.")
-        .set((double) builds.stream().filter(build -> build.entries() > 0).count());
-    gauge("entries", "Entries stored.")
-        .set(builds.stream().mapToDouble(build -> (double) build.entries()).sum());
+    gauge("builds", "Builds that have entries.").set((double) now.builds());
+    gauge("entries", "Entries stored.").set((double) now.entries());
     gauge("stored_bytes", "Entries and chunks, as the quota counts them.")
         .set((double) status.diskBytes());
     gauge("followers", "Polls of the feed being held.").set(status.followers());
@@ -181,19 +177,10 @@ final class Metrics {
                 .orElse(0));
   }
 
-  private void setServices(List<NodeStatus.Build> builds, List<Gauges.Size> sizes) {
+  private void setServices(Map<String, Long> serviceBytes) {
     Gauge stored = gauge("service_stored_bytes", "A service's part of stored_bytes.", "service");
     stored.clear();
-    Map<String, String> byOwner = new HashMap<>();
-    builds.stream()
-        .filter(build -> !build.service().isEmpty())
-        .forEach(build -> byOwner.put(Scope.ownerOf(build.fingerprint()), build.service()));
-    for (Gauges.Size size : sizes) {
-      String service = byOwner.get(Scope.ownerOf(size.fingerprint()));
-      if (service != null) {
-        stored.labelValues(service).inc((double) size.bytes());
-      }
-    }
+    serviceBytes.forEach((service, bytes) -> stored.labelValues(service).set((double) bytes));
   }
 
   /** A peer never seen is as far behind as the process is old, so an alert on its lag fires. */

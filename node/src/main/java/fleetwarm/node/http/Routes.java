@@ -94,7 +94,7 @@ final class Routes {
       return;
     }
     service.scrape(
-        status -> metrics.text(status, service.gauges()),
+        metrics::text,
         responder::isAbandoned,
         text -> responder.text(OK, text),
         refusal -> tellRefusal(refusal, responder));

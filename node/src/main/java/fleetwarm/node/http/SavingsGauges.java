@@ -1,5 +1,6 @@
 package fleetwarm.node.http;
 
+import fleetwarm.node.serve.Gauges;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Repair;
@@ -44,8 +45,7 @@ final class SavingsGauges {
     List.of(instances, slow, speed, start, parts, net, repair).forEach(Gauge::clear);
     Map<Hash, String> services = new HashMap<>();
     for (NodeStatus.Build build : builds) {
-      String service =
-          FleetGauge.serviceOf(build).isEmpty() ? UNKNOWN : FleetGauge.serviceOf(build);
+      String service = Gauges.serviceOf(build).isEmpty() ? UNKNOWN : Gauges.serviceOf(build);
       services.put(build.fingerprint(), service);
       Repair.Stage stage = build.notes().repair().stage();
       if (stage != Repair.Stage.NONE) {

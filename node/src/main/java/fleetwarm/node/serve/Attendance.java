@@ -9,10 +9,11 @@ import fleetwarm.protocol.Followers;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Scope;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,54 +27,64 @@ final class Attendance {
 
   private static final String READING_SEEDER = "a seeder with a reader's key";
 
-  record Feed(Hash fingerprint, String cohort) {}
-
   private record Sighting(
       Followers.State state, long caller, String cohort, String service, long atMs) {}
 
-  private final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
+  /** By build, and then by connection. */
+  private final Map<Hash, Map<Object, Sighting>> sightings = new ConcurrentHashMap<>();
 
   void note(Request.Follow follow, Reply reply, long nowMs) {
     String state =
         reply.isReader() && follow.state().equals(Census.SEEDING) ? READING_SEEDER : follow.state();
-    reply.listIn(
-        byConnection,
+    Sighting sighting =
         new Sighting(
             new Followers.State(follow.fingerprint(), state),
             reply.caller(),
             follow.cohort(),
             reply.scope().service(),
-            nowMs));
+            nowMs);
+    sightings.compute(
+        follow.fingerprint(),
+        (build, known) -> {
+          Map<Object, Sighting> its = known != null ? known : new ConcurrentHashMap<>();
+          reply.listIn(its, sighting);
+          return its;
+        });
   }
 
-  /** A proxy may send one follower's polls over many connections. */
-  private Stream<Sighting> present(long nowMs) {
-    return byConnection.values().stream()
-        .filter(sighting -> nowMs - sighting.atMs() < SILENT_MS)
-        .collect(toMap(Sighting::caller, each -> each, maxBy(comparingLong(Sighting::atMs))))
-        .values()
-        .stream();
+  /** Those that have had followers since the last call. */
+  List<Hash> takeBuilds() {
+    List<Hash> builds = List.copyOf(sightings.keySet());
+    builds.forEach(
+        build -> sightings.computeIfPresent(build, (same, its) -> its.isEmpty() ? null : its));
+    return builds;
   }
 
-  /** Those that are being followed. */
-  List<Feed> feeds(long nowMs) {
-    return present(nowMs)
-        .map(each -> new Feed(each.state().fingerprint(), each.cohort()))
-        .distinct()
-        .toList();
+  /** That of some follower of the build, if it has one. */
+  Optional<String> cohortAt(Hash build, long nowMs) {
+    return present(sightings.getOrDefault(build, Map.of()), nowMs).findAny().map(Sighting::cohort);
+  }
+
+  private static Stream<Sighting> present(Map<Object, Sighting> ofBuild, long nowMs) {
+    return ofBuild.values().stream().filter(sighting -> nowMs - sighting.atMs() < SILENT_MS);
   }
 
   /** The service of each followed build, as far as its followers' keys tell. */
   Map<Hash, String> services() {
-    return byConnection.values().stream()
+    return sightings.values().stream()
+        .flatMap(its -> its.values().stream())
         .filter(each -> !each.service().isEmpty())
-        .collect(
-            Collectors.toMap(
-                each -> each.state().fingerprint(), Sighting::service, (one, same) -> one));
+        .collect(toMap(each -> each.state().fingerprint(), Sighting::service, (one, same) -> one));
   }
 
-  List<Followers.Follower> followers(long nowMs) {
-    return present(nowMs)
+  /** A proxy may send one follower's polls over many connections. */
+  List<Followers.Follower> followers(Scope scope, long nowMs) {
+    return sightings.entrySet().stream()
+        .filter(each -> scope.admits(each.getKey()))
+        .flatMap(each -> present(each.getValue(), nowMs))
+        .collect(toMap(Sighting::caller, each -> each, maxBy(comparingLong(Sighting::atMs))))
+        .values()
+        .stream()
         .map(
             each ->
                 new Followers.Follower(

@@ -107,15 +107,6 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
     return new BuildRecord(build, 0, new BuildNotes(notes), 0).release();
   }
 
-  /** It reads no text, and so takes little memory. */
-  static long countCode(Shelf shelf, Holding build) {
-    long notes =
-        shelf.listed(build.id(), ROUTINES).stream()
-            .mapToLong(routine -> shelf.listings(build.id(), routine).size())
-            .sum();
-    return Math.max(0, build.entries() - notes);
-  }
-
   /** The latest, which are too large to keep with each record. */
   static Traits readTraits(Shelf shelf, Holding build) {
     List<Listing> listings = shelf.listings(build.id(), Note.Kind.TRAITS.routine());

@@ -103,7 +103,7 @@ final class Channels {
   }
 
   /** Call every {@link #BEAT_MS}, from one thread. */
-  void beat() {
+  void beat(Runnable onHeartbeat) {
     trim();
     Lobby.Party polls = lobby.new Party();
     for (Poll poll = arrivals.poll(); poll != null; poll = arrivals.poll()) {
@@ -112,6 +112,7 @@ final class Channels {
     boolean isHeartbeatDue = takeHeartbeat();
     if (isHeartbeatDue) {
       lobby.dropAbandoned();
+      onHeartbeat.run();
     }
     boolean heartbeat = isHeartbeatDue && followers() > 0;
     if (polls.isEmpty() && !heartbeat) {

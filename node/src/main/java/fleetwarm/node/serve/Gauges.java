@@ -1,8 +1,11 @@
 package fleetwarm.node.serve;
 
+import fleetwarm.protocol.BuildName;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Savings;
+import fleetwarm.protocol.Scope;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +15,9 @@ import java.util.Map;
  * @param packHeapBytes an estimate of the heap that packs, feeds and reports hold
  * @param publishBytesPerSecond the rate at which publishes are let in
  * @param services of the followed builds, by their followers' keys
- * @param builds all of them, also those that the status has no room for
+ * @param builds how many have code
+ * @param entries of code; notes do not count
+ * @param serviceBytes what each service with a key of its own has stored
  */
 public record Gauges(
     long packHeapBytes,
@@ -24,7 +29,13 @@ public record Gauges(
     List<Census.Group> followers,
     Map<Hash, String> services,
     Savings savings,
-    List<Size> builds) {
-  /** What one build holds. Notes do not count as entries. */
-  public record Size(Hash fingerprint, long entries, long bytes) {}
+    long builds,
+    long entries,
+    Map<String, Long> serviceBytes) {
+  /** The label of a build's service, or the empty string. */
+  public static String serviceOf(NodeStatus.Build build) {
+    return Scope.ownerOf(build.fingerprint()).isEmpty()
+        ? build.notes().names().stream().map(BuildName::stemOf).findFirst().orElse("")
+        : build.service();
+  }
 }

@@ -1,6 +1,7 @@
 package fleetwarm.node.serve;
 
 import fleetwarm.node.replica.Replica;
+import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.Latches;
 import fleetwarm.node.store.Release;
 import fleetwarm.node.store.Shelf;
@@ -12,7 +13,11 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Request.Publish;
 import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Scope;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +41,10 @@ final class Pins {
   private final BuildRecords records;
   private final Readings readings;
   private final BuildCache<Long> pins;
+  private final Changes changes;
+
+  /** The builds that have had a pin, by their owner. */
+  private final Map<String, Set<Hash>> everPinned = new HashMap<>();
 
   Pins(ServingContext context, BuildRecords records, Readings readings) {
     this.records = records;
@@ -45,6 +54,7 @@ final class Pins {
     pins =
         new BuildCache<>(
             16 << 20, build -> Latches.highest(shelf, build.id(), Note.Kind.PIN), any -> 0);
+    changes = new Changes(shelf, this::enter);
   }
 
   /** Goes on with a pin once this node has all that was saved of its build, and else at once. */
@@ -107,13 +117,28 @@ final class Pins {
 
   private List<Note> twinsPinsOf(Hash build) {
     Release release = releaseOf(build);
-    String owner = Scope.ownerOf(build);
-    return shelf.builds().stream()
+    return everPinnedBeside(build).stream()
         .filter(other -> other.entries() > 0 && !other.id().fingerprint().equals(build))
-        .filter(other -> Scope.ownerOf(other.id().fingerprint()).equals(owner))
         .filter(other -> pins.of(other) > 0 && records.of(other).release().mayHold(release))
         .map(other -> new Note(Note.Kind.TWINS_PIN, "" + other.id().fingerprint(), pins.of(other)))
         .toList();
+  }
+
+  private synchronized List<Holding> everPinnedBeside(Hash build) {
+    changes.catchUp();
+    return everPinned.getOrDefault(Scope.ownerOf(build), Set.of()).stream()
+        .map(shelf::build)
+        .toList();
+  }
+
+  private void enter(Holding build) {
+    Hash fingerprint = build.id().fingerprint();
+    Set<Hash> own = everPinned.computeIfAbsent(Scope.ownerOf(fingerprint), any -> new TreeSet<>());
+    if (build.entries() > 0 && pins.of(build) > 0) {
+      own.add(fingerprint);
+    } else {
+      own.remove(fingerprint);
+    }
   }
 
   private Release releaseOf(Hash build) {

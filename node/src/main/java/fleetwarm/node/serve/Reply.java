@@ -29,7 +29,7 @@ public interface Reply {
   /** Counts the client's connection once in {@code open}, until it closes or counts elsewhere. */
   void countIn(AtomicInteger open);
 
-  /** Maps the client's connection to a value, until it closes. A node has one such map. */
+  /** Maps the client's connection to a value, until it closes or is listed elsewhere. */
   <T> void listIn(Map<Object, T> open, T value);
 
   /** Tells a follower, before the end, that its poll is still being held. */

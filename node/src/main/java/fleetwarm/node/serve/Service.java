@@ -3,7 +3,6 @@ package fleetwarm.node.serve;
 import fleetwarm.client.Address;
 import fleetwarm.codec.MalformedException;
 import fleetwarm.node.disk.Waits;
-import fleetwarm.node.replica.BallotBox;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.Replica;
 import fleetwarm.node.replica.Standing;
@@ -11,13 +10,11 @@ import fleetwarm.node.replica.View;
 import fleetwarm.node.savings.Measurements;
 import fleetwarm.node.store.Holding;
 import fleetwarm.node.store.LastingRevocations;
-import fleetwarm.node.store.StandIns;
 import fleetwarm.node.store.Store;
 import fleetwarm.protocol.Advice;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
-import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Confirmations;
 import fleetwarm.protocol.Followers;
@@ -32,10 +29,15 @@ import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,8 +58,11 @@ public final class Service {
   /** In all waiting publishes. Each takes 100 bytes of heap and more, however small it was sent. */
   private static final int MAX_CHUNKS = 4 * Limits.MESSAGE_CHUNKS;
 
-  /** They need no key, and each reads every build. */
+  /** They need no key. */
   private static final int MAX_SCRAPES = 16;
+
+  /** A scrape tells of so many builds that have changed last, beside those that are in use. */
+  private static final int SCRAPED_BUILDS = 1_024;
 
   private final ServingContext context;
   private final Supplier<Standing> standing;
@@ -69,6 +74,8 @@ public final class Service {
   private final PackStocker stocker;
   private final BuildRecords records;
   private final Revocations revocations;
+  private final Holdings holdings;
+  private final Statuses statuses;
   private final Pins pins;
   private final Elections elections;
   private final Forebears forebears;
@@ -103,8 +110,12 @@ public final class Service {
             build -> context.replica().withStore(store -> LastingRevocations.put(build, store)));
     readings = new Readings(context.workers(), READS_AHEAD, MAX_READINGS, context.log());
     hints = new Readings(context.bulk(), 1, MAX_FETCHES, context.log());
-    scrapes = new Readings(context.workers(), 1, MAX_SCRAPES, context.log());
+    scrapes = new Readings(context.bulk(), 1, MAX_SCRAPES, context.log());
     relayed = new Readings(context.workers(), READS_AHEAD, MAX_FETCHES, context.log());
+    holdings = new Holdings(context.shelf(), context.room());
+    statuses =
+        new Statuses(
+            context, records, holdings, usage, attendance, revocations, channels::followers);
     pins = new Pins(context, records, readings);
     elections =
         new Elections(context, revocations, readings, records, new Repairs(context, wallClock));
@@ -116,7 +127,7 @@ public final class Service {
 
   /** Call every {@link #BEAT_MS}, from one thread. */
   public void beat() {
-    channels.beat();
+    channels.beat(() -> confirmations.heartbeat(standing.get().isReady(), context.nowMs()));
     pacer.beat();
     context.replica().withStore(store -> pacer.noteStore(store.bytes(), 0));
     elections.beat(standing.get().isReady());
@@ -124,7 +135,7 @@ public final class Service {
       warmUp.advance();
     }
     if (++beats % BEATS_PER_SECOND == 0) {
-      noteFollowers();
+      attendance.takeBuilds().forEach(statuses::noteUse);
       usage.save();
       confirmations.forgetOld(context.nowMs());
       measurements.forgetOld(context.nowMs());
@@ -142,7 +153,7 @@ public final class Service {
   }
 
   private void logFullness() {
-    String words = fullness(Scope.ALL).words();
+    String words = holdings.fullness(Scope.ALL).words();
     if (words.equals(loggedFullness)) {
       return;
     }
@@ -154,40 +165,25 @@ public final class Service {
     }
   }
 
-  private Fullness fullness(Scope scope) {
-    return Fullness.of(context.shelf().builds(), scope, context.room());
-  }
-
   public void handle(Request request, Reply reply) {
     Standing now = standing.get();
     try {
       if (request instanceof Request.Status asked) {
-        noteFollowers();
-        withStatus(
-            reply.scope(),
-            held -> records.selectBeforePages(asked, usage.lastUsedFirst(held), context::nowMs),
-            status -> readings.answer(reply, status));
+        statuses.answer(asked, reply);
       } else if (request instanceof Request.StatusPage page) {
-        withStatus(
-            reply.scope(),
-            held -> records.pageAfter(page.after(), held, context::nowMs),
-            status -> readings.answer(reply, status));
+        statuses.answer(page, reply);
       } else if (request instanceof Request.TakeCensus) {
-        List<Census.Group> groups = Followers.groups(followersFor(reply));
-        context.replica().ask(reply, replica -> reply.answer(new Census(replica.member(), groups)));
+        statuses.answer(member -> new Census(member, Followers.groups(followersFor(reply))), reply);
       } else if (request instanceof Request.ListFollowers) {
-        List<Followers.Follower> all = followersFor(reply);
-        context
-            .replica()
-            .withReplica(replica -> reply.answer(new Followers(replica.member(), all)));
+        statuses.answer(member -> new Followers(member, followersFor(reply)), reply);
       } else if (request instanceof Request.ListConfirmations asked) {
-        listConfirmations(asked.fingerprint(), reply);
+        statuses.answer(member -> countConfirmations(asked.fingerprint(), member), reply);
       } else if (request instanceof Request.Measure measure) {
         measure(measure, reply);
       } else if (request instanceof Request.AskSavings) {
         scrapes.answer(reply, () -> measurements.savings(reply.scope()));
       } else if (request instanceof Request.Retire retire) {
-        noteFollowers();
+        statuses.noteUse(retire.fingerprint());
         context.replica().withReplica(replica -> retire(retire, replica, reply));
       } else if (request instanceof Request.Members members) {
         members(members, reply);
@@ -204,21 +200,10 @@ public final class Service {
     }
   }
 
-  private void listConfirmations(Hash build, Reply reply) {
-    context
-        .replica()
-        .ask(
-            reply,
-            replica -> {
-              Member member = replica.member();
-              readings.answer(
-                  reply,
-                  () ->
-                      new Confirmations(
-                          member,
-                          revocations.has(build),
-                          confirmations.of(build, context.nowMs())));
-            });
+  private Confirmations countConfirmations(Hash build, Member member) {
+    confirmations.count(build, context.nowMs());
+    return new Confirmations(
+        member, revocations.has(build), confirmations.of(build, context.nowMs()));
   }
 
   /** Every member must vote, and by then its shelf has each note that it has acknowledged. */
@@ -235,7 +220,9 @@ public final class Service {
               "a retire would end this revocation of an earlier release; run the nodes' 'retire'"));
     } else {
       replica.retire(
-          retire, held -> status(records.of(held)), answer -> pins.share(retire, answer, reply));
+          retire,
+          held -> statuses.of(records.of(held)),
+          answer -> pins.share(retire, answer, reply));
     }
   }
 
@@ -281,16 +268,7 @@ public final class Service {
   }
 
   private List<Followers.Follower> followersFor(Reply reply) {
-    return attendance.followers(context.nowMs()).stream()
-        .filter(each -> reply.scope().admits(each.state().fingerprint()))
-        .toList();
-  }
-
-  /** A quiet follower asks seldom, but uses its build for as long as it is there. */
-  private void noteFollowers() {
-    attendance
-        .feeds(context.nowMs())
-        .forEach(feed -> usage.touch(feed.fingerprint(), feed.cohort()));
+    return attendance.followers(reply.scope(), context.nowMs());
   }
 
   private static boolean hasCode(Request.Publish publish) {
@@ -305,7 +283,7 @@ public final class Service {
     if (request instanceof Request.Publish publish) {
       publish(publish, reply);
     } else if (request instanceof Request.Follow follow) {
-      follow(follow, revocations.guard(follow, reply));
+      follow(follow, reply);
     } else if (request instanceof Request.FetchName fetch) {
       fetch(
           fetch.fingerprint(),
@@ -344,11 +322,14 @@ public final class Service {
       return;
     }
     // Polls are looked at once a beat, and must be answered within their wait.
-    Poll poll = new Poll(follow, bookmark, context.nowMs() + follow.waitMs() - BEAT_MS, reply);
+    long deadlineMs = context.nowMs() + follow.waitMs() - BEAT_MS;
+    Poll poll = new Poll(follow, bookmark, deadlineMs, revocations.guard(follow, reply));
     if (!Onlooker.isMarked(follow.cohort()) && !poll.isBesideAPack()) {
       attendance.note(follow, reply, context.nowMs());
     }
-    channels.follow(poll);
+    if (!confirmations.hold(new Poll(follow, bookmark, deadlineMs, reply))) {
+      channels.follow(poll);
+    }
   }
 
   private void publish(Request.Publish publish, Reply reply) {
@@ -507,101 +488,56 @@ public final class Service {
     return warmUp.isDone();
   }
 
-  /** Puts the status into words, for a caller without a key. */
+  /** Puts the status and the gauges into words, for a caller without a key. */
   public void scrape(
-      Function<NodeStatus, String> words,
+      BiFunction<NodeStatus, Gauges, String> words,
       BooleanSupplier isAbandoned,
       Consumer<String> then,
       Consumer<Refused> onRefusal) {
-    withStatus(
+    statuses.with(
         Scope.ALL,
-        held -> records.select(usage.lastUsedFirst(held)),
-        status -> scrapes.run(isAbandoned, () -> words.apply(status.get()), then, onRefusal));
+        status -> scrapes.run(isAbandoned, () -> scrape(status, words), then, onRefusal));
   }
 
-  /** Get the status on another thread than the replica's: it may read every build's notes. */
-  private void withStatus(
-      Scope scope,
-      Function<List<Holding>, BuildRecords.Selection> choice,
-      Consumer<Supplier<NodeStatus>> then) {
+  private String scrape(
+      Function<Statuses.Page, NodeStatus> status, BiFunction<NodeStatus, Gauges, String> words) {
+    Gauges now = gauges();
+    Set<Hash> shown = new LinkedHashSet<>(records.kinship.latestOfEachService());
+    now.followers().forEach(group -> shown.add(group.fingerprint()));
+    now.savings().builds().forEach(build -> shown.add(build.fingerprint()));
     context
-        .replica()
-        .forClient(
-            replica -> {
-              Member member = replica.member();
-              Standing now = replica.standing();
-              List<NodeStatus.Peer> peers = replica.peers();
-              long gapMs = replica.lastGapEpochMs();
-              then.accept(() -> status(member, now, peers, gapMs, scope, choice));
-            });
-  }
-
-  private NodeStatus status(
-      Member member,
-      Standing now,
-      List<NodeStatus.Peer> peers,
-      long lastGapEpochMs,
-      Scope scope,
-      Function<List<Holding>, BuildRecords.Selection> choice) {
-    List<Holding> held =
-        context.shelf().builds().stream()
-            .filter(build -> scope.admits(build.id().fingerprint()))
-            .filter(build -> !build.id().fingerprint().equals(BallotBox.BUILD))
+        .shelf()
+        .loggedLast(SCRAPED_BUILDS)
+        .forEach(build -> shown.add(build.id().fingerprint()));
+    List<NodeStatus.Build> builds =
+        records.select(shown.stream().map(context.shelf()::build).toList()).stream()
+            .map(record -> record.status(0, 0))
             .toList();
-    BuildRecords.Selection shown = choice.apply(held);
-    List<NodeStatus.Build> builds = shown.builds().stream().map(this::status).toList();
-    String full = fullness(scope).words();
-    if (!shown.crowdedOwners().isEmpty()) {
-      full +=
-          (full.isEmpty() ? "" : "; ")
-              + NodeStatus.CROWDED
-              + String.join(", ", shown.crowdedOwners());
-    }
-    return new NodeStatus(
-        member,
-        now.isReady(),
-        now.isConfirmed(),
-        (now.isReady() && turnsFollowersAway() ? NodeStatus.TURNS_AWAY : now.words())
-            + (full.isEmpty() ? "" : NodeStatus.FULL + full),
-        held.stream().mapToLong(Holding::bytes).sum(),
-        channels.followers(),
-        peers,
-        builds,
-        lastGapEpochMs);
-  }
-
-  private NodeStatus.Build status(BuildRecord record) {
-    Holding build = record.held();
-    NodeStatus.Build own =
-        build.bytes() == 0
-            ? record.status(0, 0)
-            : record.status(usage.lastUsedAnywhereMs(build), usage.lastSeenInUseMs(build));
-    List<Note> ofRelease = RetiredReleases.notesOn(record, context.shelf());
-    if (!record.notes().revoked() && revocations.cover(record)) {
-      ofRelease.add(Revocation.NOTE);
-    }
-    return ofRelease.isEmpty() ? own : own.with(own.notes().and(new BuildNotes(ofRelease)));
+    return words.apply(status.apply(new Statuses.Page(builds, /* isCut= */ false)), now);
   }
 
   public Gauges gauges() {
+    Map<String, Long> serviceBytes = new HashMap<>();
+    for (Hash build : records.kinship.latestOfEachService()) {
+      String service = records.of(context.shelf().build(build)).status(0, 0).service();
+      if (!service.isEmpty()) {
+        serviceBytes.put(service, holdings.bytesBeside(build));
+      }
+    }
     Resources room = context.room();
+    Kinship.Sums sums = records.kinship.sums();
     return new Gauges(
         channels.heapBytes() + room.tables.bytes(),
         room.spool.bytes() + room.spool.packs.bytes(),
         room.spool.freeBytes(),
         room.quotas.diskBytes(),
         pacer.bytesPerSecond(),
-        fullness(Scope.ALL),
-        Followers.groups(attendance.followers(context.nowMs())),
+        holdings.fullness(Scope.ALL),
+        Followers.groups(attendance.followers(Scope.ALL, context.nowMs())),
         attendance.services(),
         measurements.savings(Scope.ALL),
-        context.shelf().builds().stream()
-            .filter(build -> !StandIns.include(build.id().fingerprint()))
-            .map(this::sizeOf)
-            .toList());
-  }
-
-  private Gauges.Size sizeOf(Holding build) {
-    return new Gauges.Size(build.id().fingerprint(), records.codeEntries(build), build.bytes());
+        sums.builds(),
+        sums.entries(),
+        serviceBytes);
   }
 }

@@ -1,5 +1,7 @@
 package fleetwarm.node.serve;
 
+import static java.util.Comparator.reverseOrder;
+
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.replica.LastUse;
@@ -14,7 +16,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * When each build was last used, here and at any node, and by which cohorts. The times are the wall
@@ -34,6 +38,10 @@ final class Usage implements Uses {
     long atMs;
     long savedAtMs;
     long savedAnywhereMs;
+
+    Use(long atMs) {
+      this.atMs = atMs;
+    }
   }
 
   /** The last use at any node, and the version with which this node learnt of it. */
@@ -46,6 +54,12 @@ final class Usage implements Uses {
   /** It has builds that this node has yet to pull, too. */
   private final Map<BuildId, Known> anywhere = new HashMap<>();
 
+  private final NavigableMap<Long, LastUse> byVersion = new TreeMap<>();
+
+  /** The builds of which something may be left to save or to forget. */
+  private final Set<BuildId> unsettled = new LinkedHashSet<>();
+
+  private final Changes changes;
   private final StrayUses strays;
   private long version = 1;
 
@@ -53,12 +67,18 @@ final class Usage implements Uses {
     this.context = context;
     this.wallClock = wallClock;
     strays = new StrayUses(context.shelf());
-    context.shelf().builds().stream().filter(build -> build.bytes() > 0).forEach(this::of);
+    changes = new Changes(context.shelf(), this::notice);
+    for (Holding build : context.shelf().builds()) {
+      if (build.bytes() > 0) {
+        load(build);
+      }
+    }
   }
 
   synchronized void touch(Hash fingerprint, String cohort) {
     Holding build = context.shelf().build(fingerprint);
     Use use = of(build);
+    unsettled.add(build.id());
     long beforeMs = use.atMs;
     boolean isFirst = use.cohorts.isEmpty();
     use.atMs = wallClock.millis();
@@ -66,7 +86,7 @@ final class Usage implements Uses {
       use.savedAtMs = 0;
     }
     if (knownMs(build.id()) > use.atMs) {
-      anywhere.remove(build.id()); // The clock has been set back.
+      forget(build.id()); // The clock has been set back.
     }
     if (build.bytes() == 0) {
       strays.add(new LastUse(build.id(), use.atMs));
@@ -94,7 +114,17 @@ final class Usage implements Uses {
 
   private void learn(BuildId build, long atMs) {
     if (atMs > knownMs(build)) {
+      forget(build);
       anywhere.put(build, new Known(atMs, ++version));
+      byVersion.put(version, new LastUse(build, atMs));
+      unsettled.add(build);
+    }
+  }
+
+  private void forget(BuildId build) {
+    Known known = anywhere.remove(build);
+    if (known != null) {
+      byVersion.remove(known.version());
     }
   }
 
@@ -110,10 +140,7 @@ final class Usage implements Uses {
 
   @Override
   public synchronized List<LastUse> since(long told) {
-    return anywhere.entrySet().stream()
-        .filter(each -> each.getValue().version() > told)
-        .map(each -> new LastUse(each.getKey(), each.getValue().atMs()))
-        .toList();
+    return List.copyOf(byVersion.tailMap(told, false).values());
   }
 
   /** At this node. A build that it has only pulled counts as used when it was first noticed. */
@@ -138,11 +165,10 @@ final class Usage implements Uses {
   }
 
   /** Those that are empty come last. */
-  synchronized List<Holding> lastUsedFirst(List<Holding> builds) {
-    return builds.stream()
-        .sorted(
-            Comparator.comparingLong(build -> build.bytes() == 0 ? 0 : -lastUsedAnywhereMs(build)))
-        .toList();
+  List<Holding> lastUsedFirst(List<Holding> builds) {
+    Map<Holding, Long> usedMs = new HashMap<>();
+    builds.forEach(build -> usedMs.put(build, build.bytes() == 0 ? 0 : lastUsedAnywhereMs(build)));
+    return builds.stream().sorted(Comparator.comparing(usedMs::get, reverseOrder())).toList();
   }
 
   synchronized List<String> cohorts(Holding build) {
@@ -151,18 +177,31 @@ final class Usage implements Uses {
 
   /** Writes down what changed, and forgets the builds that are empty. */
   synchronized void save() {
-    uses.keySet()
-        .removeIf(
-            build ->
-                context.shelf().build(build.fingerprint()).bytes() == 0
-                    || context.isRetired(build));
-    anywhere.keySet().removeIf(context::isRetired);
+    changes.catchUp();
     strays.save(context);
-    for (Holding build : context.shelf().builds()) {
-      if (build.bytes() > 0) {
-        save(build, of(build));
-      }
+    List.copyOf(unsettled).stream().filter(this::settle).forEach(unsettled::remove);
+  }
+
+  private void notice(Holding build) {
+    if (build.id().epoch() > 0) {
+      unsettled.add(new BuildId(build.id().fingerprint(), build.id().epoch() - 1));
     }
+    unsettled.add(build.id());
+  }
+
+  /** Returns whether nothing is left to do until the build's next use. */
+  private boolean settle(BuildId id) {
+    Holding build = context.shelf().build(id.fingerprint());
+    if (context.isRetired(id)) {
+      forget(id);
+    }
+    if (build.bytes() == 0 || !build.id().equals(id)) {
+      uses.remove(id);
+      return true;
+    }
+    Use use = of(build);
+    save(build, use);
+    return use.savedAnywhereMs == knownMs(id);
   }
 
   private void save(Holding build, Use use) {
@@ -179,22 +218,21 @@ final class Usage implements Uses {
     }
   }
 
+  /** It reads no disk, as all that this has was loaded at the start. */
   private Use of(Holding build) {
-    return uses.computeIfAbsent(build.id(), this::load);
+    return uses.computeIfAbsent(build.id(), first -> new Use(wallClock.millis()));
   }
 
-  private Use load(BuildId build) {
-    Use use = new Use();
-    use.atMs = wallClock.millis();
-    byte[] saved = context.shelf().note(build, NOTE);
+  private void load(Holding build) {
+    Use use = of(build);
+    byte[] saved = context.shelf().note(build.id(), NOTE);
     if (saved != null) {
       ByteReader in = new ByteReader(saved);
       use.atMs = in.unsigned();
       use.savedAtMs = use.atMs;
       use.cohorts.addAll(Lists.read(in, ByteReader::string));
       use.savedAnywhereMs = in.remaining() == 0 ? 0 : in.unsigned();
-      learn(build, Math.min(use.savedAnywhereMs, wallClock.millis()));
+      learn(build.id(), Math.min(use.savedAnywhereMs, wallClock.millis()));
     }
-    return use;
   }
 }

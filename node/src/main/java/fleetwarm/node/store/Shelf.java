@@ -56,6 +56,11 @@ public final class Shelf {
     return List.copyOf(byLastRecord.tailMap(sequence, false).values());
   }
 
+  /** So many builds that have changed last, the latest first. */
+  public synchronized List<Holding> loggedLast(int count) {
+    return byLastRecord.descendingMap().values().stream().limit(count).toList();
+  }
+
   /** A build that nobody has published or retired is empty, in epoch 0. */
   public Holding build(Hash fingerprint) {
     Holding build = builds.get(fingerprint);

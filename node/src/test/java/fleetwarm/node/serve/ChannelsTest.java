@@ -37,7 +37,7 @@ class ChannelsTest {
         channels.of(BUILD, "idle " + cohort);
       }
 
-      channels.beat();
+      channels.beat(() -> {});
 
       assertThat(channels.of(BUILD, "")).isSameAs(booting);
       assertThat(channels.of(BUILD, "idle")).isNotSameAs(idle);

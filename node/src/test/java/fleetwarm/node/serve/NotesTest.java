@@ -94,14 +94,13 @@ class NotesTest {
     }
     save(BUILD, runs);
 
-    BuildRecords.Selection shown =
+    List<BuildRecord> shown =
         new BuildRecords(store.shelf()).select(List.copyOf(store.shelf().builds()));
 
-    assertThat(shown.builds())
+    assertThat(shown)
         .extracting(BuildRecord::held)
         .hasSizeBetween(2, 99)
         .contains(store.shelf().build(BUILD));
-    assertThat(shown.crowdedOwners()).containsExactly(Scope.ownerOf(shop.place(BUILD)));
   }
 
   private BuildNotes notes() {
