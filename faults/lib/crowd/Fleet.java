@@ -255,11 +255,14 @@ public final class Fleet {
       case "fill" -> fill(n[0], n[1], n[2], n[3], n[4], n[5]);
       case "follow" -> follow(n[0], n[1], n[2], n[3]);
       case "herd" -> herd(n[0], n[1], n[2], n[3], n[4] == 1, n[5] == 1, n[6]);
+      case "churn" -> churn(n[0], n[1], n[2], n[3], n[4]);
+      case "flood" -> flood(n[0], n[1], n[2], n[3], n[4]);
       case "seed" -> seed(n[0], n[1], n[2], n[3], n[4]);
       case "feed" -> feed(n[0], n[1]);
       case "probe" -> probe(n[0], n[1]);
       case "samples" -> samples(longs[0], longs[1]);
       case "arrivals" -> arrivals(n[0], n[1], n[2], longs[3], n[4]);
+      case "tell" -> tell(n[0]);
       case "counters" -> counters();
       case "close" -> close(n[0]);
       case "measure" -> measure(n[0], n[1], n[2], n[3], n[4], n[5]);
@@ -335,17 +338,7 @@ public final class Fleet {
       all.add(instance);
       instances.add(instance);
       if (bids) {
-        instance.candidacy =
-            Candidacy.start(
-                () -> config(build, hasTraits),
-                0,
-                new Candidacy.Listener() {
-                  @Override
-                  public void heard(Stance stance) {}
-
-                  @Override
-                  public void warn(String message) {}
-                });
+        instance.candidacy = bid(build, hasTraits);
       }
     }
     long end = now() + 1000L * patienceS;
@@ -359,6 +352,63 @@ public final class Fleet {
     }
     return "{\"packs\":%s,\"none\":%d,\"short\":%d,\"wrong\":%d}"
         .formatted(packs, count - packs.all.size(), lacking, wrong.get());
+  }
+
+  static Candidacy bid(int build, boolean hasTraits) {
+    return Candidacy.start(
+        () -> config(build, hasTraits),
+        0,
+        new Candidacy.Listener() {
+          @Override
+          public void heard(Stance stance) {}
+
+          @Override
+          public void warn(String message) {}
+        });
+  }
+
+  /** Half of the numbers go to the first build, a quarter to the second, and so on. */
+  static int unevenly(int number, int builds) {
+    return Integer.numberOfTrailingZeros(number + 1) % builds;
+  }
+
+  /** Herds start once a second, whatever became of the last. Each instance bids, and soon ends. */
+  static String churn(int first, int builds, int perSecond, int lifeS, int seconds)
+      throws Exception {
+    long began = now();
+    for (int i = 0; i < perSecond * seconds; i++) {
+      sleepUntil(began + i / perSecond * 1000L);
+      int build = first + unevenly(i, builds);
+      Thread.ofVirtual()
+          .start(
+              new FutureTask<>(
+                  () -> {
+                    try (CacheClient client = start(build, true, false).client;
+                        Candidacy candidacy = bid(build, true)) {
+                      Thread.sleep(1000L * lifeS);
+                    }
+                    return null;
+                  }));
+    }
+    return "{}";
+  }
+
+  /** Each publisher of a build of its own sends an entry at a pace, whatever became of the last. */
+  static String flood(int first, int publishers, int gapMs, int bytes, int seconds)
+      throws Exception {
+    long began = now();
+    parallel(
+        publishers,
+        i -> {
+          int build = first + i;
+          try (CacheClient client = start(build, true, false).client) {
+            for (int k = 0; k < 1000L * seconds / gapMs; k++) {
+              sleepUntil(began + (long) k * gapMs + (long) gapMs * i / publishers);
+              var unused = client.publish("r" + k, 1, code(build, k, bytes), List.of());
+            }
+          }
+        });
+    return "{}";
   }
 
   /** Publishes news in parcels at a pace, and notes when each was saved. */
@@ -509,6 +559,14 @@ public final class Fleet {
     }
     return "{\"save\":%s,\"fetch\":%s,\"feed\":%s,\"absent\":%d,\"wrong\":%d}"
         .formatted(save, fetch, feed, absent, wrong.get());
+  }
+
+  /** How a build is known, and when the first of its instances heard of its revocation, or 0. */
+  static String tell(int build) {
+    var heard = instances.stream().filter(each -> each.build == build && each.revokedMs != 0);
+    long atMs = heard.mapToLong(each -> each.revokedMs).min().orElse(0);
+    return "{\"fingerprint\":\"%s\",\"name\":\"%s\",\"revoked_at\":%d}"
+        .formatted(print(build), name(build), atMs);
   }
 
   static String counters() {
