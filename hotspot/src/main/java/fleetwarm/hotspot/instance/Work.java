@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.election.Volunteer;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
+import fleetwarm.hotspot.install.RightOfWay;
 import fleetwarm.hotspot.install.SharedCode;
 import fleetwarm.hotspot.install.Training;
 import fleetwarm.hotspot.memory.MemoryBudget;
@@ -55,10 +56,16 @@ final class Work implements Monitor.Source {
     wake = new Wake(instance);
     long bytes = seeds ? memory.planForSeeder() : memory.plan(budget);
     Sharing.Wiring wiring = new Sharing.Wiring(transport, wake, memory, bytes);
-    role =
-        options.seed
-            ? seeder(options, build, budget, wiring)
-            : new Receiver(wiring, budget, memory);
+    role = seeds ? seeder(options, build, budget, wiring) : receiver(wiring, budget, memory);
+  }
+
+  private static Role receiver(Sharing.Wiring wiring, MemoryBudget budget, NativeMemory memory) {
+    long way = RightOfWay.begin();
+    try {
+      return new Receiver(wiring, budget, memory);
+    } finally {
+      RightOfWay.end(way);
+    }
   }
 
   private Role seeder(
@@ -93,7 +100,7 @@ final class Work implements Monitor.Source {
     Explainer explainer = new Explainer(role, wake);
     try {
       while (goesOn() && !transport.isRevoked()) {
-        long pauseNs = role.work(System.nanoTime());
+        long pauseNs = seeds ? role.work(System.nanoTime()) : receive();
         measure(measuring);
         explainer.work(System.nanoTime());
         monitor.work(this, System.nanoTime());
@@ -133,6 +140,15 @@ final class Work implements Monitor.Source {
         }
       }
       monitor.sample(this);
+    }
+  }
+
+  private long receive() {
+    long way = RightOfWay.begin();
+    try {
+      return role.work(System.nanoTime());
+    } finally {
+      RightOfWay.end(way);
     }
   }
 
