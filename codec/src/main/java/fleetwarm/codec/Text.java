@@ -14,6 +14,17 @@ final class Text {
   private Text() {}
 
   static byte[] encode(String text) {
+    // UTF-8 has a question mark for an unpaired surrogate.
+    byte[] plain = text.getBytes(UTF_8);
+    for (byte letter : plain) {
+      if (letter == '?') {
+        return encodeByPieces(text);
+      }
+    }
+    return plain;
+  }
+
+  private static byte[] encodeByPieces(String text) {
     ByteWriter out = new ByteWriter();
     int from = 0;
     for (int at = 0; at < text.length(); ) {

@@ -13,7 +13,6 @@ import fleetwarm.hotspot.vm.VmMethod;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +40,25 @@ public final class World {
   public final AwaitedClasses awaited = new AwaitedClasses();
 
   public final Vm vm;
-  private final LongMap<Object> bindings = new LongMap<>();
-
-  /** The name that each id was bound for. Another can be made to have its id. */
-  private final LongMap<byte[]> spellings = new LongMap<>();
-
+  private final LongMap<Binding> bindings = new LongMap<>();
   private final Set<String> usedLoaders = new HashSet<>();
   private int depth;
   private @Nullable VmLoader lackingLoader;
   private String lackingClass = "";
   boolean preparesTheJdk = true;
 
-  private static final class Weak extends WeakReference<Object> {
-    Weak(Object object) {
-      super(object);
+  /** What a name was found to be. It refers weakly to an object of the service's. */
+  private static final class Binding extends WeakReference<@Nullable Object> {
+    /** Another name can be made to have its id. */
+    final byte[] spelling;
+
+    /** A {@link VmMethod} or an {@link Address}, or null for such an object. */
+    final @Nullable Object own;
+
+    Binding(byte[] spelling, Object value) {
+      super(isObject(value) ? value : null);
+      this.spelling = spelling;
+      own = isObject(value) ? null : value;
     }
   }
 
@@ -77,8 +81,11 @@ public final class World {
    */
   public @Nullable Object resolve(Name name) {
     long id = name.id();
-    if (bindings.get(id) != null || depth == MAX_DEPTH) {
-      return Arrays.equals(spellings.get(id), name.encoded()) ? valueOf(id) : null;
+    Binding known = bindings.get(id);
+    if (known != null) {
+      return Arrays.equals(known.spelling, name.encoded()) ? valueOf(known) : null;
+    } else if (depth == MAX_DEPTH) {
+      return null;
     }
     Object value;
     depth++;
@@ -91,29 +98,32 @@ public final class World {
       if (bindings.get(id) != null) {
         return null; // A part of the name has its id.
       }
-      spellings.put(id, name.encoded());
-      bindings.put(id, isObject(value) ? new Weak(value) : value);
+      bindings.put(id, new Binding(name.encoded(), value));
     }
     return value;
   }
 
   /** What the name with this id was found to be, or null if it was not, or has been unloaded. */
   public @Nullable Object valueOf(long id) {
-    Object bound = bindings.get(id);
-    if (bound instanceof Weak weak) {
-      Object value = weak.get();
-      // A literal that was collected is as good when the service has interned its text again.
-      return value == null && isLiteral(id)
-          ? Names.decode(Objects.requireNonNull(spellings.get(id))).find(this)
-          : value;
+    Binding known = bindings.get(id);
+    return known == null ? null : valueOf(known);
+  }
+
+  private @Nullable Object valueOf(Binding known) {
+    if (known.own != null) {
+      return known.own instanceof VmMethod method && !method.holder.pin() ? null : known.own;
     }
-    return bound instanceof VmMethod method && !method.holder.pin() ? null : bound;
+    Object value = known.get();
+    // A literal that was collected is as good when the service has interned its text again.
+    return value == null && known.spelling[0] == Names.LITERAL
+        ? Names.decode(known.spelling).find(this)
+        : value;
   }
 
   /** Tells whether the name with this id has been found, and is a {@link Literal}. */
   public boolean isLiteral(long id) {
-    byte[] spelling = spellings.get(id);
-    return spelling != null && spelling[0] == Names.LITERAL;
+    Binding known = bindings.get(id);
+    return known != null && known.spelling[0] == Names.LITERAL;
   }
 
   /** Tells whether what was found is one of the service's objects. */

@@ -1,5 +1,7 @@
 package fleetwarm.hotspot.vm;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import fleetwarm.codec.MalformedException;
 import fleetwarm.hotspot.jdk.Description.Unexported;
 import fleetwarm.hotspot.machine.Native;
@@ -33,11 +35,21 @@ public final class VmSymbol {
   }
 
   static String text(long symbol) {
-    int length = Raw.u2(symbol + LENGTH);
+    byte[] bytes = Raw.bytes(symbol + BODY, Raw.u2(symbol + LENGTH));
+    for (byte letter : bytes) {
+      if (letter < 0) {
+        return decode(bytes);
+      }
+    }
+    return new String(bytes, ISO_8859_1); // The streams would keep the JVM's compilers busy.
+  }
+
+  private static String decode(byte[] bytes) {
+    int length = bytes.length;
     byte[] framed = new byte[FRAME + length];
     framed[0] = (byte) (length >> Byte.SIZE);
     framed[1] = (byte) length;
-    Raw.copy(null, symbol + BODY, framed, Raw.BYTES + FRAME, length);
+    System.arraycopy(bytes, 0, framed, FRAME, length);
     try {
       return new DataInputStream(new ByteArrayInputStream(framed)).readUTF();
     } catch (IOException e) {
