@@ -5,6 +5,7 @@ import fleetwarm.codec.MalformedException;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Priority;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.SealException;
 import fleetwarm.protocol.Segment;
@@ -440,7 +441,11 @@ public final class Call implements Runnable {
     }
     link.network.markAsked();
     sentNs = link.network.meters.nowNs();
-    chosen.post(link.address, link.query, isUrgent(), outgoing.body());
+    chosen.post(
+        link.address,
+        link.query,
+        link.network.isOfATool || Priority.isUrgent(request),
+        outgoing.body());
     HeartbeatLag lag = new HeartbeatLag();
     for (long sinceNs = System.nanoTime();
         chosen.awaitResponse(Clock.earlier(Clock.after(silenceMs - lag.excessMs()), deadlineNs));
@@ -455,19 +460,6 @@ public final class Call implements Runnable {
       excuseSince(sinceNs);
     }
     return false;
-  }
-
-  /** All but what a whole fleet sends at once after a fault, or can do without. */
-  private boolean isUrgent() {
-    if (request instanceof Request.Follow follow) {
-      return follow.cursor().position().length == 0;
-    } else if (request instanceof Request.Bid bid) {
-      return bid.stance().isOfASeeder();
-    }
-    return !(link.isOfAnInquiry
-        || request instanceof Request.Report
-        || request instanceof Request.Measure
-        || request instanceof Request.Nearest);
   }
 
   private boolean takeHeartbeat(Connection from) throws IOException {

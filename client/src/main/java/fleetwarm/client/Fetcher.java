@@ -6,7 +6,6 @@ import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets answers of one frame from any node, and stays with a node while it serves well. It drives
@@ -23,24 +22,13 @@ public final class Fetcher {
   }
 
   private final Links links;
-
-  /** Null for a tool, which asks every node each time. */
-  private final @Nullable Budget shared;
-
+  private final Budget shared;
   private SocketNodes nodes;
   private Pace pace;
   private int node;
 
-  Fetcher(Links links, int first) {
-    this(links, first, links.network.newBudget());
-  }
-
-  public static Fetcher forATool(Links links, int first) {
-    return new Fetcher(links, first, null);
-  }
-
-  private Fetcher(Links links, int first, @Nullable Budget shared) {
-    this.shared = shared;
+  public Fetcher(Links links, int first) {
+    shared = links.network.newBudget();
     this.links = links;
     nodes = new SocketNodes(links.all());
     pace = new Pace(links.size(), System.nanoTime());
@@ -64,7 +52,9 @@ public final class Fetcher {
       throws IOException, InterruptedException {
     links.renew();
     Budget budget =
-        shared != null ? shared : new Budget(links.size() * Budget.HEDGE_TOKENS, System.nanoTime());
+        links.network.isOfATool
+            ? new Budget(links.size() * Budget.HEDGE_TOKENS, System.nanoTime())
+            : shared;
     if (!links.all().equals(nodes.links)) {
       nodes = new SocketNodes(links.all());
       pace = new Pace(links.size(), System.nanoTime());

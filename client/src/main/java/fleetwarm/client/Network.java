@@ -14,6 +14,9 @@ public final class Network {
   /** A race asks a second node after so long, and each further one after twice that. */
   final int firstSilenceMs;
 
+  /** A tool is no crowd: it has no budget, and all that it asks is urgent. */
+  boolean isOfATool;
+
   public final Meters meters;
   final Resolver resolver;
   final Approach approach;
@@ -39,6 +42,7 @@ public final class Network {
 
   public Network(List<Address> addresses, FleetKey key, Approach approach) {
     this(addresses, key, approach, new Resolver(), new Meters(), FIRST_SILENCE_MS);
+    isOfATool = true;
   }
 
   Network(

@@ -35,7 +35,9 @@ class BudgetTest extends Fixture {
   void fetch_anotherJobHasSpentTheBudget_asksOneMoreThanAMinority() throws Exception {
     List<FakeNode> nodes = cluster(5);
     nodes.forEach(node -> node.fault = Fault.NOT_READY);
-    Network network = new Network(addresses(nodes), key, through(spent(nodes)));
+    var config = new CacheClient.Config(addresses(nodes), key, BUILD, "");
+    Network network =
+        new Network(config.through(through(spent(nodes))), new Resolver(), new Meters());
     Request request = new Request.FetchRoutine(BUILD, "a", "", 1);
     Fetcher fetcher = new Fetcher(Links.inOrder(network), 0);
 

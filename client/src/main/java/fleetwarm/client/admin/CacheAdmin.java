@@ -96,7 +96,7 @@ public final class CacheAdmin implements AutoCloseable {
     network.sealer();
     links = Links.inOrder(network);
     this.timeoutMs = timeoutMs;
-    fetcher = Fetcher.forATool(links, Chance.RANDOM.nextInt(links.size()));
+    fetcher = new Fetcher(links, Chance.RANDOM.nextInt(links.size()));
   }
 
   /**

@@ -2,8 +2,6 @@ package fleetwarm.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import fleetwarm.protocol.Limits;
-import fleetwarm.protocol.Request;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -78,6 +76,7 @@ public final class Door implements AutoCloseable {
   private final Admission admission;
   private final EventLoop peerLoop;
   private final List<Loop> loops = new ArrayList<>();
+  private final Urgency urgency;
   private final Host host;
   private final Consumer<Throwable> onBug;
   private final Thread thread = new Thread(this::run, "door");
@@ -98,11 +97,13 @@ public final class Door implements AutoCloseable {
       Admission admission,
       EventLoopGroup clientLoops,
       EventLoop peerLoop,
+      Urgency urgency,
       Host host,
       Consumer<Throwable> onBug)
       throws IOException {
     this.admission = admission;
     this.peerLoop = peerLoop;
+    this.urgency = urgency;
     this.host = host;
     this.onBug = onBug;
     clientLoops.forEach(
@@ -267,7 +268,7 @@ public final class Door implements AutoCloseable {
 
     /** Of a long request it takes the start, and then cannot see a hang-up. */
     void read() {
-      boolean hadSpoken = first.length > 0;
+      int before = first.length;
       try {
         int count = socket.read(buffer.clear().limit(FIRST_BYTES - first.length));
         if (count < 0) {
@@ -282,22 +283,20 @@ public final class Door implements AutoCloseable {
       if (key != null && first.length == FIRST_BYTES) {
         key.interestOps(0);
       }
-      if (!hadSpoken && first.length > 0) {
-        joinLine(new String(first, ISO_8859_1));
+      if (first.length > before && !urgent.contains(this)) {
+        joinLine();
       }
     }
 
-    /** No poll is long, and the publishes of earlier releases do not say that they are urgent. */
-    private void joinLine(String start) {
+    /** No poll is long. Its next bytes may still show that a patient caller is urgent. */
+    private void joinLine() {
       silent.remove(this);
-      if (start.startsWith("POST " + PeerFrames.PATH)) {
+      if (new String(first, ISO_8859_1).startsWith("POST " + PeerFrames.PATH)) {
         moveTo(peerLoop, () -> {});
-      } else if (!start.startsWith("POST " + Request.PATH)
-          || start.contains(Limits.URGENT)
-          || first.length == FIRST_BYTES) {
+      } else if (first.length == FIRST_BYTES || urgency.isIn(first)) {
+        patient.remove(this);
         urgent.add(this);
-      } else {
-        patient.add(this);
+      } else if (patient.add(this)) {
         read(); // If it has given up in the kernel's queue, that shows behind its request.
       }
     }

@@ -24,6 +24,7 @@ public final class Server {
   private final Metrics metrics;
   private final BodyBudget budget;
   private final Admission admission;
+  private final Urgency urgency;
   private final Routes routes;
   private final Consumer<Throwable> onBug;
 
@@ -37,6 +38,7 @@ public final class Server {
     metrics = new Metrics(context.room().steps);
     admission = new Admission(maxConnections, metrics.connections, context.log());
     budget = new BodyBudget(context.clockMs());
+    urgency = new Urgency(context.sealer());
     this.onBug = onBug;
     routes = new Routes(service, context, metrics, sender);
   }
@@ -44,7 +46,7 @@ public final class Server {
   /** Peers are served on {@code peerLoop}, so that no crowd of clients delays them. */
   public Door listen(InetSocketAddress address, EventLoopGroup clientLoops, EventLoop peerLoop)
       throws IOException {
-    return new Door(address, admission, clientLoops, peerLoop, this::prepare, onBug);
+    return new Door(address, admission, clientLoops, peerLoop, urgency, this::prepare, onBug);
   }
 
   private void prepare(SocketChannel socket, Admission.Place place, byte[] first) {

@@ -16,7 +16,16 @@ public final class FeedLag {
   /** A publisher that was refused is back within so long. */
   private static final long HELD_MS = 2_000;
 
+  /** The quickest round between the peers is remembered for once to twice so long. */
+  private static final long QUICKEST_MS = 30_000;
+
+  /** A wait for the peers takes up to so many: a round is under way, and a pull follows its own. */
+  private static final int ROUNDS = 4;
+
   private final LongSupplier clockMs;
+  private long quickestRoundMs = Long.MAX_VALUE;
+  private long earlierQuickestMs = Long.MAX_VALUE;
+  private long quickestUntilMs = Long.MIN_VALUE;
   private volatile long heldUntilMs = Long.MIN_VALUE;
   private volatile long untoldUntilMs = Long.MIN_VALUE;
   private volatile long lateHereUntilMs = Long.MIN_VALUE;
@@ -32,6 +41,18 @@ public final class FeedLag {
     if (nowMs - sinceMs >= LATE_MS) {
       lateHereUntilMs = nowMs + REMEMBERED_MS;
     }
+  }
+
+  /** The same for a wait for the peers. What their links take is no sign of load. */
+  public synchronized void noteWaitForPeers(long sinceMs) {
+    long nowMs = clockMs.getAsLong();
+    if (nowMs >= quickestUntilMs) {
+      earlierQuickestMs = quickestRoundMs;
+      quickestRoundMs = Long.MAX_VALUE;
+      quickestUntilMs = nowMs + QUICKEST_MS;
+    }
+    quickestRoundMs = Math.min(quickestRoundMs, nowMs - sinceMs);
+    noteWait(sinceMs + ROUNDS * Math.min(quickestRoundMs, earlierQuickestMs));
   }
 
   /** Notes that a publish has been held back since then. */

@@ -27,6 +27,14 @@ final class Channel {
   /** A reader of a growing pack asks for more within this time. */
   private static final long DESERTED_MS = 250;
 
+  /** Which idle polls get a heartbeat from a view, which must then be complete and fresh. */
+  enum Vouching {
+    FOR_NONE,
+    /** Else a first heartbeat could take a whole interval, and then come last in a long burst. */
+    FOR_NEW_POLLS,
+    FOR_ALL
+  }
+
   /** A poll, and the end of the view that came with it. */
   private static final class Held {
     final Poll poll;
@@ -35,7 +43,11 @@ final class Channel {
     /** Since when it has had news to wait for. */
     long dueSinceMs = Long.MAX_VALUE;
 
-    Held(Poll poll, long needed) {
+    /** Whether it is new, and came with a view that is good for a heartbeat. */
+    boolean isOwedAHeartbeat;
+
+    Held(Poll poll, long needed, boolean isOwedAHeartbeat) {
+      this.isOwedAHeartbeat = isOwedAHeartbeat;
       this.poll = poll;
       this.needed = needed;
     }
@@ -148,11 +160,9 @@ final class Channel {
         && poll.send(pack, state, context.room().budgets.answerSegments(), crowd());
   }
 
-  /**
-   * The view must be complete for every poll but a partial one, and no older than the last one.
-   * With {@code heartbeat}, it is complete and fresh.
-   */
-  synchronized void submit(View view, List<Poll> polls, boolean heartbeat) {
+  /** The view must be complete for every poll but a partial one, and no older than the last one. */
+  synchronized void submit(View view, List<Poll> polls, Vouching vouching) {
+    boolean heartbeat = vouching == Vouching.FOR_ALL;
     latest = view;
     if (polls.isEmpty() && !heartbeat && isDormant()) {
       return;
@@ -163,7 +173,7 @@ final class Channel {
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     polls.stream()
         .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
-        .forEach(poll -> inbox.add(new Held(poll, view.end())));
+        .forEach(poll -> inbox.add(new Held(poll, view.end(), vouching == Vouching.FOR_NEW_POLLS)));
     wake();
   }
 
@@ -322,7 +332,12 @@ final class Channel {
   private boolean serve(Turn turn, Held waiting) {
     int idleBefore = turn.idle().size();
     boolean isAnswered = turn.serve(waiting.poll, waiting.needed);
-    if (turn.idle().size() > idleBefore || waiting.poll.isBoot()) {
+    boolean isIdle = turn.idle().size() > idleBefore;
+    if (isIdle && waiting.isOwedAHeartbeat) {
+      waiting.poll.heartbeat();
+    }
+    waiting.isOwedAHeartbeat = false;
+    if (isIdle || waiting.poll.isBoot()) {
       waiting.dueSinceMs = Long.MAX_VALUE;
     } else {
       waiting.dueSinceMs = Math.min(waiting.dueSinceMs, wokenAtMs);

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
+import fleetwarm.node.serve.Channel.Vouching;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Cursor;
@@ -97,7 +98,7 @@ final class Channels {
     for (Poll poll : polls) {
       Channel channel = of(poll);
       if (!channel.boot(poll, view)) {
-        channel.submit(view, List.of(poll), false);
+        channel.submit(view, List.of(poll), Vouching.FOR_NONE);
       }
     }
   }
@@ -116,9 +117,10 @@ final class Channels {
     }
     boolean heartbeat = isHeartbeatDue && followers() > 0;
     if (polls.isEmpty() && !heartbeat) {
-      context.replica().view(view -> deliver(view, List.of(), false));
+      context.replica().view(view -> deliver(view, List.of(), Vouching.FOR_NONE));
       return;
     }
+    Vouching ifPrompt = heartbeat ? Vouching.FOR_ALL : Vouching.FOR_NEW_POLLS;
     long askedAtMs = context.nowMs();
     Runnable asking = context.begin(Steps.Step.MAJORITY);
     context
@@ -127,11 +129,11 @@ final class Channels {
             view -> {
               asking.run();
               if (view.isComplete()) {
-                lag.noteWait(askedAtMs);
+                lag.noteWaitForPeers(askedAtMs);
                 boolean isPrompt = context.nowMs() - askedAtMs <= PROMPT_MS;
                 List<Poll> served =
                     Laggards.holdBack(polls.leave(), view, context, lag, lobby, this::deliverLate);
-                deliver(view, served, heartbeat && isPrompt);
+                deliver(view, served, isPrompt ? ifPrompt : Vouching.FOR_NONE);
               } else {
                 // Any answer to a poll passes for complete.
                 refuse(polls, View.UNSURE);
@@ -151,10 +153,10 @@ final class Channels {
 
   private void refuse(Lobby.Party polls, Refused refusal) {
     polls.refuse(refusal);
-    context.replica().view(view -> deliver(view, List.of(), false));
+    context.replica().view(view -> deliver(view, List.of(), Vouching.FOR_NONE));
   }
 
-  private void deliver(View view, List<Poll> polls, boolean heartbeat) {
+  private void deliver(View view, List<Poll> polls, Vouching vouching) {
     latest = view;
     history.note(view, context.nowMs());
     Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
@@ -162,7 +164,8 @@ final class Channels {
     polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
     byChannel.forEach(
         (channel, its) ->
-            channel.submit(view, its, heartbeat && !view.lags(channel.build.fingerprint())));
+            channel.submit(
+                view, its, view.lags(channel.build.fingerprint()) ? Vouching.FOR_NONE : vouching));
   }
 
   /** The view speaks only for the build of these polls. */
@@ -171,7 +174,7 @@ final class Channels {
       history.note(view, context.nowMs());
       Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
       polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
-      byChannel.forEach((channel, its) -> channel.submit(view, its, false));
+      byChannel.forEach((channel, its) -> channel.submit(view, its, Vouching.FOR_NONE));
     } else {
       polls.forEach(poll -> poll.reply().answer(View.UNSURE));
     }

@@ -44,7 +44,7 @@ final class Laggards {
                   build,
                   next -> {
                     pull.run();
-                    lag.noteWait(sinceMs);
+                    lag.noteWaitForPeers(sinceMs);
                     later.accept(next, its.leave());
                   },
                   its::refuse);

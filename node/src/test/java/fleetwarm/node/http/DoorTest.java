@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import fleetwarm.client.Address;
 import fleetwarm.node.LocalCluster;
 import fleetwarm.node.Wire;
+import fleetwarm.protocol.Cursor;
+import fleetwarm.protocol.FleetKey;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
+import fleetwarm.protocol.Outgoing;
+import fleetwarm.protocol.Request;
+import fleetwarm.protocol.Sealer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -40,6 +46,7 @@ class DoorTest {
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
   private final List<Socket> sockets = new ArrayList<>();
   private final int port = LocalCluster.freePorts(1);
+  private final Sealer sealer = new Sealer(FleetKey.generate());
   private Door door;
 
   @BeforeEach
@@ -51,6 +58,7 @@ class DoorTest {
             new Admission(1_000, open, NOPLogger.NOP_LOGGER),
             clients,
             peers.next(),
+            new Urgency(sealer),
             (socket, place, first) -> admitted.add(new String(first, ISO_8859_1)),
             bugs::add);
     for (int i = 0; i < Door.PER_ROUND; i++) {
@@ -90,6 +98,28 @@ class DoorTest {
       call(request);
       assertThat(next()).isEqualTo(request);
     }
+  }
+
+  @Test
+  void urgentCaller_withoutTheHeader_isKnownByItsRequest() throws Exception {
+    Hash build = Hash.of(new byte[1]);
+    call(sealed(new Request.Follow(build, "", new Cursor(0, new byte[1]), 0)));
+    call(sealed(Request.Members.ask()));
+    for (Request request :
+        List.of(
+            new Request.Follow(build, "", Cursor.START, 0), new Request.FetchName(build, build))) {
+      String text = sealed(request);
+      Socket socket = call(text.substring(0, text.length() - 1));
+      awaitTheirReading();
+      socket.getOutputStream().write(text.charAt(text.length() - 1));
+      assertThat(next()).isEqualTo(text);
+    }
+    assertThat(admitted).isEmpty();
+  }
+
+  private String sealed(Request request) {
+    byte[] body = new Outgoing(sealer, 0, request).body();
+    return Wire.head(Request.PATH, body.length) + new String(body, ISO_8859_1);
   }
 
   @Test

@@ -66,6 +66,18 @@ class PacingTest {
     assertThat(follower.arrivedAtMs).hasSizeLessThan(savedAtMs.size() / 2);
   }
 
+  @Test
+  void links_thatAreOnlySlow_slowNoPublisher() {
+    cluster.nodes.forEach(node -> node.delayMs = 100);
+    cluster.runFor(90_000);
+
+    for (int look = 0; look < 90; look++) {
+      cluster.runFor(1_000);
+      assertThat(cluster.services())
+          .allMatch(each -> each.service.gauges().publishBytesPerSecond() >= 4 << 20);
+    }
+  }
+
   private void sendAllQueues() {
     for (int seeder = 0; seeder < SEEDERS; seeder++) {
       send(seeder * ENTRIES_EACH);
