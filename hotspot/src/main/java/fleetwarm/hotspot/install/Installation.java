@@ -36,7 +36,7 @@ public final class Installation {
     FAILED_LINK,
     /** This JVM's options forbid C2 some intrinsic in this method, or to inline what it has. */
     FORBIDDEN,
-    /** The method has C2's code already. */
+    /** The method has C2's code already, which was to stay. */
     TOO_LATE,
     /** It was to give way to C1's code, which the method has or has asked for. */
     YIELDED,
@@ -70,15 +70,15 @@ public final class Installation {
   private Installation() {}
 
   public static Result install(Image image, VmMethod method, World world) {
-    return install(image, method, world, /* yields= */ false, /* isCold= */ false);
+    return install(image, method, world, Precedence.OVER_C1, /* isCold= */ false);
   }
 
   /**
-   * Code that yields goes in only while the method has no other, and waits for no compiler. Cold
-   * code goes among C1's, so that the hot code lies on fewer pages: journal/the-receivers-loss.md.
+   * Cold code goes among C1's, so that the hot code lies on fewer pages:
+   * journal/the-receivers-loss.md.
    */
   public static Result install(
-      Image image, VmMethod method, World world, boolean yields, boolean isCold) {
+      Image image, VmMethod method, World world, Precedence precedence, boolean isCold) {
     if (!(world.valueOf(image.symbols()[0]) instanceof VmMethod owner)) {
       return new Result(Outcome.UNLOADED, 0);
     }
@@ -97,7 +97,7 @@ public final class Installation {
       }
       keepLiterals(image, world, found);
       Descents.guard(image, method, found);
-      Plan.write(plan, image, found, world.vm.redefinitions(), yields);
+      Plan.write(plan, image, found, world.vm.redefinitions(), precedence);
       Raw.UNSAFE.putLong(
           null, plan + Plan.HEAP, isCold ? COLD_HEAP : Unpublished.CODE_HEAP_NOT_PROFILED);
       outcome = OUTCOMES[(int) Native.run(PROCEDURE, found, null, plan, method.address)];

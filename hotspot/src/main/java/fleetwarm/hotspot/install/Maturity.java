@@ -1,9 +1,6 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Procedure;
-import fleetwarm.hotspot.machine.Procedure.Label;
-import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.record.VmProfile;
@@ -35,17 +32,6 @@ public final class Maturity {
   public static boolean isReachedBy(VmMethod method) {
     VmProfile profile = VmProfile.of(method);
     return profile != null && (profile.calls() >= CALLS || profile.turns() >= TURNS);
-  }
-
-  static void jumpIfReachedBy(Procedure p, Word method, Label target) {
-    Label no = p.label();
-    Word profile = p.load(method, VmProfile.OF_METHOD);
-    p.jumpIfZero(profile, no);
-    Word calls = p.shift(p.load(profile, Unpublished.PROFILE_CALLS, 4), -1);
-    p.jumpIf(calls, Test.NOT_BELOW, Word.of(CALLS), target);
-    Word turns = p.shift(p.load(profile, Unpublished.PROFILE_TURNS, 4), -1);
-    p.jumpIf(turns, Test.NOT_BELOW, Word.of(TURNS), target);
-    p.mark(no);
   }
 
   /** While it is waived, C2 uses any profile. */

@@ -6,13 +6,11 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
-import fleetwarm.hotspot.vm.MethodWords;
-import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmMethod;
 
 /** Waits for methods to be called, or to lose their code. One that is unloaded is due too. */
 public final class MethodLookout extends Lookout {
-  private static final long LOOK = lookProcedure(/* wantsProfiles= */ false);
+  private static final long LOOK = lookProcedure();
 
   private boolean awaitsCalls;
 
@@ -32,14 +30,6 @@ public final class MethodLookout extends Lookout {
     return look(LOOK, null);
   }
 
-  /**
-   * The same, but a method that C2 could inline is not due before it has the profile for that. See
-   * journal/half-made-packs.md.
-   */
-  public int lookForProfiled() {
-    return look(ForProfiles.LOOK, null);
-  }
-
   @Override
   boolean mayHaveEventsSince(long time) {
     return awaitsCalls || VmEvents.hasLossSince(time);
@@ -54,12 +44,7 @@ public final class MethodLookout extends Lookout {
     return Raw.i4(dueRow(index) + DETAIL);
   }
 
-  /** Few instances ever need it. */
-  private static final class ForProfiles {
-    static final long LOOK = lookProcedure(/* wantsProfiles= */ true);
-  }
-
-  private static long lookProcedure(boolean wantsProfiles) {
+  private static long lookProcedure() {
     Looking each = new Looking();
     Procedure p = each.vm.code;
     Label forCalls = p.label();
@@ -74,9 +59,6 @@ public final class MethodLookout extends Lookout {
     p.jump(each.notDue);
 
     p.mark(forCalls);
-    if (wantsProfiles) {
-      holdBackUnprofiled(each, method);
-    }
     p.jumpUnlessZero(code, each.due);
     Word counters = p.load(method, "Method::_method_counters");
     each.heed(VmEvents.slotOfFirstCall(p, method));
@@ -86,17 +68,5 @@ public final class MethodLookout extends Lookout {
     Word calls = p.shift(p.load(counters, "MethodCounters::_invocation_counter", 4), -1);
     p.jumpIf(calls, Test.NOT_BELOW, p.subtract(Word.ZERO, p.withSign(detail)), each.due);
     return each.finish();
-  }
-
-  private static void holdBackUnprofiled(Looking each, Word method) {
-    Procedure p = each.vm.code;
-    Label usual = p.label();
-    Word body = MethodWords.bodyOf(p, method);
-    Word bytes = p.load(body, "ConstMethod::_code_size", 2);
-    p.jumpIf(Word.of(VmFlags.get("FreqInlineSize")), Test.BELOW, bytes, usual);
-    Maturity.jumpIfReachedBy(p, method, usual);
-    each.heed(Word.of(VmEvents.ALWAYS));
-    p.jump(each.notDue);
-    p.mark(usual);
   }
 }

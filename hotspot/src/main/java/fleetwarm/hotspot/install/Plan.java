@@ -8,8 +8,8 @@ final class Plan {
   static final int REDEFINITIONS = 0;
   static final int PATCHES = 8;
 
-  /** Not zero if the code gives way to C1's. */
-  static final int YIELDS = 16;
+  /** The ordinal of its {@link Precedence}. */
+  static final int PRECEDENCE = 16;
 
   /** The part of the code cache that it goes into. */
   static final int HEAP = 24;
@@ -38,7 +38,8 @@ final class Plan {
     return VALUES + Long.BYTES * (2L * image.symbols().length + 1);
   }
 
-  static void write(long plan, Image image, Object[] symbols, long redefinitions, boolean yields) {
+  static void write(
+      long plan, Image image, Object[] symbols, long redefinitions, Precedence precedence) {
     long reliances = plan + VALUES + (long) Long.BYTES * symbols.length;
     Raw.UNSAFE.putLong(null, plan + RELIANCES, reliances);
     Raw.UNSAFE.putLong(null, plan + RELIANCES_BYTES, Reliances.write(reliances, image, symbols));
@@ -48,7 +49,7 @@ final class Plan {
     Raw.put(body, image.body());
     Raw.UNSAFE.putLong(null, plan + REDEFINITIONS, redefinitions);
     Raw.UNSAFE.putLong(null, plan + PATCHES, patches);
-    Raw.UNSAFE.putLong(null, plan + YIELDS, yields ? 1 : 0);
+    Raw.UNSAFE.putLong(null, plan + PRECEDENCE, precedence.ordinal());
     for (int part = 0; part <= Image.PARTS; part++) {
       Raw.UNSAFE.putLong(null, plan + PARTS + (long) Long.BYTES * part, body + image.start(part));
     }

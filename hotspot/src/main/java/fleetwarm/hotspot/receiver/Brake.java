@@ -43,7 +43,7 @@ final class Brake {
     }
   }
 
-  /** Counts entries that have arrived or gone in. */
+  /** Counts entries that have gone in. */
   void progress(int entries, long nowNs) {
     if (nowNs - untilNs >= 0) {
       progress = 0;

@@ -10,7 +10,6 @@ import fleetwarm.sharing.Sharing;
 /** Takes the seeder's latest heat map from the cache. A pack has it before all code. */
 final class HeatSlot implements Installer<World> {
   private HeatMap map = new HeatMap();
-  private boolean hasListBegun;
   private int number = -1;
   private int grade = Grade.NONE;
   private int gradeTried = Grade.NONE;
@@ -20,18 +19,12 @@ final class HeatSlot implements Installer<World> {
     return map;
   }
 
-  /** Whether the cache has callees, and may lack their hot callers. */
-  boolean isPackHalfMade() {
-    return hasListBegun && number < 0;
-  }
-
   /** Of a routine that has arrived, and is no method. */
   void hear(int arrived, String routine) {
     if (routine.equals(HeatMap.ROUTINE)) {
       number = arrived;
       gradeTried = grade;
     }
-    hasListBegun |= routine.equals(HeatMap.ANNOUNCEMENT);
   }
 
   void look(Sharing<World> sharing) {

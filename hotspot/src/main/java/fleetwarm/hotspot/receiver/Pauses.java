@@ -24,6 +24,8 @@ final class Pauses {
 
   private static final long LONGEST_BUSY_PAUSE_NS = 100_000_000;
 
+  private static final long TRICKLE_PAUSE_NS = 200_000_000;
+
   private long shortestNs = SHORTEST_PAUSE_NS;
   private long pauseNs = SHORTEST_PAUSE_NS;
   private long stirredNs = FIRST_STIRRED_NS;
@@ -49,9 +51,9 @@ final class Pauses {
     return nowNs - nextNs >= 0;
   }
 
-  /** For when there is something new to look for. */
-  void hurry() {
-    pauseNs = shortestNs;
+  /** For when there is something new to look for. A seeder sends one by one for minutes. */
+  void hurry(boolean isOfATrickle) {
+    pauseNs = isOfATrickle ? Math.min(pauseNs, TRICKLE_PAUSE_NS) : shortestNs;
     nextNs = Math.min(nextNs, System.nanoTime() + pauseNs);
   }
 

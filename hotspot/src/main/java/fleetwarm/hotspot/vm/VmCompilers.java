@@ -21,6 +21,7 @@ public final class VmCompilers {
   /** The argument that follows the reason in such a request. */
   public static final int AFTER_REASON = Make.REQUESTS_NAME_HOT_METHOD ? 6 : 5;
 
+  private static final long C2_QUEUE = Libjvm.symbol(Unexported.COMPILE_BROKER_C2_COMPILE_QUEUE);
   private static final int FIRST_OF_C2 = 4;
   private static final long COMPILE = compileProcedure();
 
@@ -39,6 +40,12 @@ public final class VmCompilers {
     if (hasCompilerFor(level)) {
       Native.run(COMPILE, null, null, method.address, level);
     }
+  }
+
+  /** How many methods wait for C2. */
+  public static int backlog() {
+    long queue = Raw.word(C2_QUEUE);
+    return queue == 0 ? 0 : Raw.i4(queue + Unpublished.QUEUE_SIZE);
   }
 
   public static boolean hasCompilerFor(int level) {

@@ -9,6 +9,8 @@ import fleetwarm.hotspot.claims.JvmClaims;
 import fleetwarm.hotspot.code.Image;
 import fleetwarm.hotspot.install.Installation;
 import fleetwarm.hotspot.install.MethodLookout;
+import fleetwarm.hotspot.install.MethodState;
+import fleetwarm.hotspot.install.Precedence;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Loaders;
@@ -61,7 +63,27 @@ final class Steps {
         }
       }
     }
+    installOverOptimizedCode();
     return installs;
+  }
+
+  private void installOverOptimizedCode() throws Exception {
+    Copy copy = new Copy();
+    World world = new World(new Vm(new Loaders()));
+    world.vm.loaders.discover().forEach(world.vm.loaders::prefer);
+    assertThat(claims).allMatch(claim -> claim.check(world, fact -> {}) == Verdict.HOLDS);
+    VmMethod method = Objects.requireNonNull(world.vm.methodWith(copy.methodId()));
+    int before = Installation.install(image, method, world).compileId();
+    for (Precedence precedence : Precedence.values()) {
+      boolean displaces = precedence == Precedence.OVER_C2;
+      assertThat(Installation.install(image, method, world, precedence, false).outcome())
+          .isEqualTo(displaces ? Installation.Outcome.INSTALLED : Installation.Outcome.TOO_LATE);
+      assertThat(MethodState.compileIdOf(method.id()) > before).isEqualTo(displaces);
+      copy.check();
+    }
+    world.vm.release();
+    System.gc();
+    copy.check();
   }
 
   private final class Trial {

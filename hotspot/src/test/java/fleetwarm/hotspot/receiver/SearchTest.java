@@ -47,12 +47,6 @@ class SearchTest {
     static void used() {}
   }
 
-  static final class Callee {
-    static int price(int item) {
-      return item % 3 == 0 ? 1 : item;
-    }
-  }
-
   @AfterEach
   void release() {
     world.vm.release();
@@ -97,23 +91,6 @@ class SearchTest {
 
     assertThat(search.look(sharing, world)).isZero();
     assertThat(due()).containsExactly(lambda);
-  }
-
-  @Test
-  void inlinableMethod_ofAHalfMadePack_isDueOnceItHasAProfile() {
-    int price = add("SearchTest$Callee.price(I)I");
-    int rare = add("SearchTest$Callee.<init>()V");
-    call(() -> assertThat(new Callee()).isNotNull());
-    call(() -> assertThat(Callee.price(3)).isOne());
-    search.look(sharing, world);
-    assertThat(unused.lookForProfiled()).isZero();
-
-    while (unused.lookForProfiled() == 0) {
-      call(() -> assertThat(Callee.price(3)).isOne());
-    }
-
-    assertThat(unused.number(0)).isEqualTo(price);
-    assertThat(due()).containsExactly(rare);
   }
 
   @Test
