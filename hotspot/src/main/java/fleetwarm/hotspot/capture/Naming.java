@@ -16,7 +16,6 @@ import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.vm.Bytecode;
-import fleetwarm.hotspot.vm.ClassNames;
 import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmAdapters;
@@ -38,24 +37,14 @@ final class Naming {
   private final LongMap<Name> names = new LongMap<>();
   private final LongMap<VmMethod> withBytecode = new LongMap<>();
   private final LongMap<Name> paths = new LongMap<>();
-  private final LongMap<Compilation.Seen> seen = new LongMap<>();
-  private final Map<String, List<Class<?>>> namesakes = new HashMap<>();
-  private final LongMap<VmClass> trusted = new LongMap<>();
+  private final RecordedClasses recorded;
   private final List<Class<?>> named = new ArrayList<>();
   private final Map<String, VmLoader> loaders = new HashMap<>();
 
   Naming(Compilation compilation, Vm vm, Origins origins) {
     this.vm = vm;
     this.origins = origins;
-    for (Compilation.Seen type : compilation.classes()) {
-      seen.put(VmClass.addressOf(type.type()), type);
-      String name = ClassNames.of(type.type());
-      namesakes.putIfAbsent(name, new ArrayList<>(1));
-      namesakes.get(name).add(type.type());
-      if (type.typed()) {
-        trust(vm.classOf(type.type()));
-      }
-    }
+    recorded = new RecordedClasses(compilation.classes());
   }
 
   void claim(Claim<World> claim) {
@@ -77,13 +66,13 @@ final class Naming {
 
   /** The class at an address if C2 looked at it, and otherwise null. */
   @Nullable Class<?> seenAt(long klass) {
-    Compilation.Seen known = seen.get(klass);
+    Compilation.Seen known = recorded.at(klass);
     return known == null ? null : known.type();
   }
 
   /** The classes with an internal name that C2 looked at, of whatever loader. */
   List<Class<?>> seenAs(String name) {
-    return namesakes.getOrDefault(name.replace('/', '.'), List.of());
+    return recorded.called(name);
   }
 
   /**
@@ -92,7 +81,7 @@ final class Naming {
    * only stands in a profile, nor of an interface in a descriptor. See journal/trusted-classes.md.
    */
   boolean isTrusted(Class<?> type) {
-    return trusted.get(VmClass.addressOf(type)) != null;
+    return recorded.hasTyped(type);
   }
 
   /** The classes that have been named, without arrays. It grows. */
@@ -169,7 +158,7 @@ final class Naming {
 
   /** Claims that a class is initialized, if C2 may have relied on that. */
   void initialized(Class<?> type) throws Refusal {
-    Compilation.Seen known = seen.get(VmClass.addressOf(type));
+    Compilation.Seen known = recorded.at(VmClass.addressOf(type));
     if (known != null && known.initialized()) {
       claim(new Initialized(of(type)));
     }
@@ -182,16 +171,6 @@ final class Naming {
       throw new Refusal(Reason.GENERATED, "it needs a class loader that others cannot tell apart");
     }
     return loader.label;
-  }
-
-  private void trust(VmClass type) {
-    long klass = VmClass.addressOf(type.mirror());
-    if (trusted.get(klass) == null) {
-      trusted.put(klass, type);
-      for (VmClass supertype : type.supertypes()) {
-        trust(supertype);
-      }
-    }
   }
 
   private Name ofArray(Class<?> type) throws Refusal {

@@ -78,6 +78,7 @@ final class Graft {
       }
     }
     profile.add(old.calls(), old.turns());
+    profile.reportAsUsual();
   }
 
   private void apply(Site site, VmRecord record) {

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.heritage;
 import fleetwarm.client.ProfileStore;
 import fleetwarm.hotspot.capture.Capturer;
 import fleetwarm.hotspot.machine.CpuTime;
+import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.VmProfile;
 import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.hotspot.vm.Redefined;
@@ -32,6 +33,9 @@ public final class Heir {
   private static final int WHILE_NEEDED = 15;
 
   private static final int OTHERWISE = 100;
+
+  /** A look that takes long has grafted much, and the hottest methods may be ripe by the next. */
+  private static final long LONGEST_NEED_NS = 1_000_000_000;
 
   /** For so long after the wait it looks for methods that run only now and then. */
   private static final long LINGER_NS = 600_000_000_000L;
@@ -123,6 +127,13 @@ public final class Heir {
     }
   }
 
+  /** Hears of each compile of C2's that is to stay. */
+  public void hear(Compilation compilation) {
+    for (int i = 0; matcher != null && i < compilation.parsed().size(); i++) {
+      matcher.learnsNoMore(compilation.parsed().get(i).method());
+    }
+  }
+
   /** Whether the service is large enough for its profiles to be worth leaving. */
   public boolean hasWaited() {
     return hasWaited;
@@ -192,7 +203,9 @@ public final class Heir {
         }
       }
       boolean isNeeded = !isOver && (matcher.inherited > inherited || !ripe.isEmpty());
-      long pauseNs = (isNeeded ? WHILE_NEEDED : OTHERWISE) * (CpuTime.ofThreadNs() - cpuNs);
+      long tookNs = CpuTime.ofThreadNs() - cpuNs;
+      long pauseNs =
+          isNeeded ? Math.min(WHILE_NEEDED * tookNs, LONGEST_NEED_NS) : OTHERWISE * tookNs;
       nextLookNs = nowNs + Math.max(LEAST_PAUSE_NS, pauseNs);
       endNs = wasOver ? endNs : nowNs + LINGER_NS;
       wasOver = isOver;

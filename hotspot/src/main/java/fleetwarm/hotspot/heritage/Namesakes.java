@@ -2,9 +2,11 @@ package fleetwarm.hotspot.heritage;
 
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.names.World;
+import fleetwarm.hotspot.vm.LongMap;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
+import fleetwarm.hotspot.vm.VmMethod;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class Namesakes {
   private final Heritage heritage;
   private final World world;
   private final @Nullable Class<?>[] found;
+  private final LongMap<int[]> keys = new LongMap<>();
   private final BitSet sought = new BitSet();
 
   Namesakes(Heritage heritage, Vm vm) {
@@ -42,6 +45,22 @@ final class Namesakes {
 
   @Nullable Class<?> ofTheJdk(String internalName) {
     return world.vm.loaders.of(Object.class).asked(internalName);
+  }
+
+  /** By its {@link VmMethod#key}. */
+  @Nullable VmMethod method(VmClass holder, int key) {
+    long klass = VmClass.addressOf(holder.mirror());
+    int[] all = keys.get(klass);
+    if (all == null) {
+      all = holder.keys();
+      keys.put(klass, all);
+    }
+    for (int i = 0; i < all.length; i++) {
+      if (all[i] == key) {
+        return holder.method(i);
+      }
+    }
+    return null;
   }
 
   /** An initialized class of the service's or the JDK's. */

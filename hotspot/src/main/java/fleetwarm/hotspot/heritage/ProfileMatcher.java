@@ -91,6 +91,14 @@ final class ProfileMatcher {
     return number < heritage.hot ? !ripe.get(number) : isLearning(number);
   }
 
+  /** C2's code counts no calls, so a changed method that is in it might never have had enough. */
+  void learnsNoMore(VmMethod method) {
+    Integer number = numbers.get(method.address);
+    if (number != null) {
+      busyAnew.clear(number);
+    }
+  }
+
   /** The id of a method that has run, and 0 for one that has not or that this release lacks. */
   long idOf(int number) {
     return ids[number];
@@ -168,7 +176,7 @@ final class ProfileMatcher {
       return;
     }
     MethodProfile old = heritage.profile(number);
-    VmMethod method = ids[number] != 0 ? method(number, vm) : find(old.key(), holder);
+    VmMethod method = ids[number] != 0 ? method(number, vm) : classes.method(holder, old.key());
     VmProfile profile = method == null ? null : VmProfile.of(method);
     if (method == null || profile == null) {
       ready.set(number, method == null);
@@ -207,14 +215,5 @@ final class ProfileMatcher {
 
   private static int callsAnew(int former) {
     return Math.max(former / PATIENCE, former < CALLS_ANEW / 2 ? former / 2 : CALLS_ANEW);
-  }
-
-  private static @Nullable VmMethod find(int key, VmClass holder) {
-    for (int i = 0; i < holder.methodCount(); i++) {
-      if (holder.method(i).key() == key) {
-        return holder.method(i);
-      }
-    }
-    return null;
   }
 }

@@ -13,6 +13,11 @@ public final class Respite {
     Raw.UNSAFE.putLongVolatile(null, isOn, on ? 1 : 0);
   }
 
+  /** Whether or not C2 is still held. */
+  public static void jumpUnlessGrafted(Procedure p, Word method, Label target) {
+    p.jumpIfZero(Marks.of(p, method, Marks.GRAFTED), target);
+  }
+
   public void jumpIfGranted(Procedure p, Word method, Label target) {
     Label off = p.label();
     p.jumpIfZero(p.load(Word.of(isOn), 0), off);

@@ -42,13 +42,16 @@ final class RecordReader {
   private static final int OBJECT = VmTables.constant("T_OBJECT");
   private static final int ARRAY = VmTables.constant("T_ARRAY");
 
+  /** Every record has these, and none is ever unloaded. Only one thread reads records. */
+  private static final LongMap<Class<?>> WELL_KNOWN = new LongMap<>();
+
   private final long trace;
   private final Vm vm;
   private final long factory;
   private final byte[][] parts = new byte[Image.PARTS][];
   private final List<Parsed> parsed = new ArrayList<>();
   private final List<VmMethod> replaced = new ArrayList<>();
-  private final LongMap<Object> metadata = new LongMap<>();
+  private final LongMap<Object> metadata = new LongMap<>(2 * WELL_KNOWN.size());
   private final List<Seen> classes = new ArrayList<>();
   private final List<VmMethod> methods = new ArrayList<>();
   private final List<Constant> constants = new ArrayList<>();
@@ -131,14 +134,24 @@ final class RecordReader {
         methods.add(vm.methodAt(subject));
         metadata.put(subject, methods.getLast());
       } else if (kind == CLASS_KIND || kind == ARRAY_KINDS[0] || kind == ARRAY_KINDS[1]) {
-        Class<?> type = VmClass.mirrorAt(subject);
-        metadata.put(subject, type);
         boolean isClass = kind == CLASS_KIND;
+        Class<?> type =
+            isClass && isShared(view) ? wellKnownAt(subject) : VmClass.mirrorAt(subject);
+        metadata.put(subject, type);
         boolean initialized = isClass && stateOf(view, type) >= BEING_INITIALIZED;
         classes.add(
             new Seen(type, initialized, isClass && isTyped(view), isClass && isShared(view)));
       }
     }
+  }
+
+  private static Class<?> wellKnownAt(long klass) {
+    Class<?> type = WELL_KNOWN.get(klass);
+    if (type == null) {
+      type = VmClass.mirrorAt(klass);
+      WELL_KNOWN.put(klass, type);
+    }
+    return type;
   }
 
   /** Each type of C2's has all its class's interfaces, which the view lists when first asked. */

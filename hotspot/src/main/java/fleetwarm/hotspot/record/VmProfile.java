@@ -24,6 +24,8 @@ public final class VmProfile {
   /** For so many reasons it counts the traps. */
   public static final int REASONS = VmTables.constant("Deoptimization::Reason_TRAP_HISTORY_LENGTH");
 
+  private static final long REPORT_MASK = VmTables.offset("MethodData::_invoke_mask");
+  private static final int CALLS_PER_REPORT = 128;
   private static final int MOST_TRAPS = 254;
 
   public final long address;
@@ -49,6 +51,11 @@ public final class VmProfile {
   public void add(int calls, int turns) {
     addAt(address + Unpublished.PROFILE_CALLS, calls);
     addAt(address + Unpublished.PROFILE_TURNS, turns);
+  }
+
+  /** Has the interpreter report its calls as rarely as under plain {@code java}. */
+  public void reportAsUsual() {
+    Raw.UNSAFE.putInt(address + REPORT_MASK, (CALLS_PER_REPORT - 1) << 1);
   }
 
   /** Has the JVM reckon its thresholds from now on. */

@@ -421,6 +421,7 @@ final class CompileReader implements Runnable {
         return;
       }
     }
+    heir.hear(compilation);
     session.cuts.endFor(id, session.vm);
   }
 

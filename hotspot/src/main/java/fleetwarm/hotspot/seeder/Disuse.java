@@ -11,12 +11,20 @@ final class Disuse {
   /** A service without traffic calls nothing, so the others must have had so many calls. */
   static final long ENOUGH_CALLS = 100_000;
 
+  /**
+   * A young service still loads a class now and then, and our threads use the JDK too. So a method
+   * of the JDK's is in use only once its calls have grown by one part in so many.
+   */
+  private static final int STRAY_CALLS = 100;
+
   private static final class Count {
-    final long first;
+    /** With more calls, it is in use. */
+    final long most;
+
     long latest;
 
-    Count(long calls) {
-      first = calls;
+    Count(long calls, boolean isTraffic) {
+      most = calls + (isTraffic ? 0 : calls / STRAY_CALLS);
       latest = calls;
     }
   }
@@ -26,7 +34,7 @@ final class Disuse {
 
   /**
    * Hears of all the calls so far of a method that has no code of C2's, and tells whether it has
-   * had any since the first count.
+   * been in use since the first count.
    *
    * @param isTraffic whether only the service can have made them, and none of our threads
    */
@@ -34,13 +42,13 @@ final class Disuse {
     Count count = counts.get(method);
     if (count == null) {
       if (!hasSeenEnough()) {
-        counts.put(method, new Count(calls));
+        counts.put(method, new Count(calls, isTraffic));
       }
     } else {
       traffic += isTraffic ? calls - count.latest : 0;
       count.latest = calls;
     }
-    return count != null && calls > count.first;
+    return count != null && calls > count.most;
   }
 
   boolean hasSeenEnough() {
@@ -49,6 +57,6 @@ final class Disuse {
 
   boolean has(long method, long calls) {
     Count count = counts.get(method);
-    return hasSeenEnough() && count != null && count.first == calls;
+    return hasSeenEnough() && count != null && calls <= count.most;
   }
 }

@@ -35,6 +35,9 @@ final class FullProfiles {
    */
   private static final int CALLS_TO_JOIN_BITS = 11;
 
+  /** To interpret so many calls costs about half as much as C1's compile. */
+  private static final long CALLS_FOR_C1 = 500;
+
   private static final int COUNTING = 2;
   private static final int PROFILING = 3;
 
@@ -58,6 +61,7 @@ final class FullProfiles {
       isHooked = true;
       try {
         Reports.OF_C1.add(hearingReports());
+        Reports.OF_INTERPRETER.add(hearingTheInterpreter());
       } catch (UnsupportedJvm builtOtherwise) {
         // It only serves more slowly.
       }
@@ -120,6 +124,29 @@ final class FullProfiles {
     p.give(Word.ZERO);
     p.mark(usual);
     p.passTo(Reports.OF_C1.next());
+    return p.finish();
+  }
+
+  /**
+   * The VM would take inherited calls for this process's own, and have C1 compile each such method
+   * at its next call, with a profile that it does not need.
+   */
+  private long hearingTheInterpreter() {
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Label done = p.label();
+    p.jumpUnlessZero(p.load(Word.of(isOver), 0), usual);
+    p.jumpIf(p.withSign(p.argument(2)), Test.UNEQUAL, Word.of(-1), usual); // A loop's report.
+    Word method = p.load(p.argument(0), 0);
+    Respite.jumpUnlessGrafted(p, method, usual);
+    p.jumpUnlessZero(p.load(method, VmMethod.CODE), usual);
+    Word calls = profiledCalls(p, p.load(method, VmProfile.OF_METHOD));
+    p.jumpIf(calls, Test.BELOW, Word.of(CALLS_FOR_C1), done);
+    VmCompilers.request(p, p.argument(0), Word.of(COUNTING), p.argument(6));
+    p.mark(done);
+    p.give(Word.ZERO);
+    p.mark(usual);
+    p.passTo(Reports.OF_INTERPRETER.next());
     return p.finish();
   }
 

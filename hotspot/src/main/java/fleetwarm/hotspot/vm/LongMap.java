@@ -4,9 +4,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A map from addresses or digests, with no object for a key or an entry. */
 public final class LongMap<V> {
-  private long[] keys = new long[64];
-  private @Nullable Object[] values = new Object[64];
+  private long[] keys;
+  private @Nullable Object[] values;
   private int size;
+
+  public LongMap() {
+    this(20);
+  }
+
+  /** With room for so many. */
+  public LongMap(int expected) {
+    keys = new long[Integer.highestOneBit(3 * expected + 4)];
+    values = new Object[keys.length];
+  }
 
   @SuppressWarnings("unchecked")
   public @Nullable V get(long key) {

@@ -44,6 +44,16 @@ class DisuseTest {
   }
 
   @Test
+  void has_aMethodOfTheJdks_untilItsCallsAreMoreThanStrays() {
+    disuse.count(LATE, 8_000, /* isTraffic= */ false);
+    disuse.count(BUSY, 2 * CALLS, /* isTraffic= */ true);
+
+    assertThat(disuse.count(LATE, 8_003, /* isTraffic= */ false)).isFalse();
+    assertThat(disuse.has(LATE, 8_003)).isTrue();
+    assertThat(disuse.has(LATE, 8_500)).isFalse();
+  }
+
+  @Test
   void has_noMethodThatItMetAfterTheTraffic() {
     disuse.count(BUSY, 2 * CALLS, /* isTraffic= */ true);
     disuse.count(LATE, 200, /* isTraffic= */ true);
