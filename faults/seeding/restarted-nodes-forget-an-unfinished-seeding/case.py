@@ -14,14 +14,14 @@ def entries():
 
 
 def replacements(cohort, restarts):
-    """Two seeders are killed as soon as they have saved some code. Two more instances start later."""
+    """Two instances are killed as soon as their seeder has saved some code. Two more instances start later."""
     a, b, c, d = (cohort + letter for letter in "abcd")
     before = entries()
     f.send("buy")
     for name in a, b:
         f.start(name, "--auto-seed", "--cohort", cohort)
-    if not until(lambda: len(f.seeders(a, b)) == 2 and entries() > before + 8, 60):
-        broken("the first two instances do not seed: " + f.rig.log(a))
+    if not until(lambda: f.seeders(a, b) and entries() > before + 8, 60):
+        broken("neither of the first two instances seeds: " + f.rig.log(a))
     for name in a, b:
         f.kill(name)
         if "has saved the code" in f.rig.log(name):
@@ -37,7 +37,7 @@ def replacements(cohort, restarts):
         f.start(name, "--auto-seed", "--cohort", cohort)
     chosen = until(lambda: f.seeders(c, d), 45)
     print(
-        f"== {cohort}: both seeders are killed unfinished, and the nodes", "restart in turn" if restarts else "run on"
+        f"== {cohort}: the seeder is killed unfinished, and the nodes", "restart in turn" if restarts else "run on"
     )
     print("expected: one of the next two instances takes their place within 45 s")
     print(f"got:      {len(chosen)} did", flush=True)

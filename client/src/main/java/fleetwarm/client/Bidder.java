@@ -185,9 +185,9 @@ public final class Bidder {
     }
   }
 
-  /** For a seeder: how far it has got, and how many of its methods it could not share. */
+  /** For a seeder: how far it has got, and its {@link Bid#lacking}. */
   public synchronized void report(Stance next, int unshared, long nowMs) {
-    if (stance.holdsAPlace() && next != stance) {
+    if (stance.holdsAPlace() && (next != stance || unshared != lacking)) {
       stance = next;
       lacking = unshared;
       speakAfter(0, nowMs);

@@ -83,17 +83,16 @@ class ChoosingSeedersTest {
   }
 
   @Test
-  void ask_afterAllNodesRestarted_findsThePlacesTaken() throws Exception {
+  void ask_afterAllNodesRestarted_findsThePlaceTaken() throws Exception {
     try (var admin = cluster.admin()) {
       admin.save(BUILD, new Note(Note.Kind.NAME, "shop", 1));
     }
-    assertThat(ask(cluster.key, "")).isEqualTo(Stance.SEEDING);
     assertThat(ask(cluster.key, "")).isEqualTo(Stance.SEEDING);
     cluster.stop(0, 1, 2);
     cluster.startAll();
     assertThat(ask(cluster.key, "")).isEqualTo(Stance.RUNNING);
 
     all.get(0).close();
-    LocalCluster.await("a replacement", () -> all.get(2).stance() == Stance.SEEDING);
+    LocalCluster.await("a replacement", () -> all.get(1).stance() == Stance.SEEDING);
   }
 }

@@ -191,6 +191,9 @@ public sealed interface Request {
      */
     public static final int GAVE_UP = 1;
 
+    /** The same with {@link Stance#SEEDING}: it waits for profiles, and has no traffic. */
+    public static final int STARVES = 1;
+
     static final int KIND = 20;
 
     static Bid read(ByteReader in) {

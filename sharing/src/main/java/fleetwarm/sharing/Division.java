@@ -20,6 +20,12 @@ public final class Division {
   private static final int HASH_BITS = 20;
   private static final int SPREAD = 1024;
 
+  /** In company, a hot method's rank is multiplied by a number from this on, of 16. */
+  private static final int LEAST_FACTOR = 4;
+
+  /** Added to a rank before, so that the very first methods are put off too. */
+  private static final int LEAST_RANK = 64;
+
   private final Random random = new Random();
   private final boolean divides;
   private final int tag;
@@ -50,6 +56,24 @@ public final class Division {
   public synchronized boolean isWanted(String routine, boolean anyCodeWillDo) {
     return published < ALWAYS_PUBLISHED
         || !(anyCodeWillDo ? ofAnyCohort : ofThisCohort).get(hash(routine));
+  }
+
+  /** Whether other seeders are known to compile the same methods. */
+  public synchronized boolean hasCompany() {
+    return !ofAnyCohort.isEmpty();
+  }
+
+  /** Whether any of them has published code for a routine, of whatever cohort. */
+  public synchronized boolean isTaken(String routine) {
+    return ofAnyCohort.get(hash(routine));
+  }
+
+  /**
+   * A higher rank for a hot method, drawn so that each seeder takes other ones first. None waits
+   * long for a seeder that is slow or dead. See journal/sharing-the-hot-list.md.
+   */
+  public int rankInCompany(int rank) {
+    return (rank + LEAST_RANK) * (LEAST_FACTOR + random.nextInt(16));
   }
 
   /**

@@ -42,6 +42,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   private final Candidacy candidacy;
   private final RoomToBid room = new RoomToBid();
   private final long startNs = System.nanoTime();
+  private final Starvation starvation = new Starvation();
   private long dueNs = startNs + FIRST_LOOK_NS;
   private @Nullable Progress progress;
   private @Nullable Lack lack;
@@ -128,6 +129,11 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     progress = progress != null ? progress : new Progress(nowNs);
     dueNs = nowNs + JUDGE_NS;
     Stance stance = progress.judge(seeder.output(), CpuTime.ofProcessNs(), nowNs);
+    if (starvation.judge(seeder.keepsC2Waiting(), CpuTime.ofProcessNs(), nowNs)
+        && standing.stance(stance) == Stance.SEEDING) {
+      candidacy.report(Stance.SEEDING, Bid.STARVES);
+      return;
+    }
     report(standing.stance(stance), seeder.sharing());
     if (stance == Stance.DONE && standing.stance(stance) == stance) {
       seeder.hasHadTraffic();

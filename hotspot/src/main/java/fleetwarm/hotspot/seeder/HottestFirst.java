@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The methods that C2 takes before any other, in their order. None waits for another, since a
- * {@link Forecast} or an earlier release has told C2 the sizes of their callees.
+ * {@link Forecast} or an earlier release has told C2 the sizes of their callees. Seeders that see
+ * each other's entries take different methods first.
  */
 final class HottestFirst {
   /** C2 reorders its queue, so that is kept short. */
@@ -19,7 +20,8 @@ final class HottestFirst {
   /** Added to the rank of a method that only this seeder still needs. */
   private static final int LAST = 1 << 30;
 
-  private record Step(long id, int rank) {}
+  /** Its turn is its rank, until it is put off for other seeders' sake. */
+  private record Step(long id, int rank, int turn) {}
 
   /** The next comes last. */
   private final List<Step> steps = new ArrayList<>();
@@ -32,7 +34,7 @@ final class HottestFirst {
 
   /** Adds a method that was hot in the last release. The lowest rank goes first. */
   void inherit(long id, int rank) {
-    insert(new Step(id, rank));
+    insert(new Step(id, rank, rank));
   }
 
   /** Makes the list of a seeder that has inherited none. */
@@ -40,7 +42,7 @@ final class HottestFirst {
     this.forecast = forecast;
     List<Long> hottest = forecast.hottest(FullProfiles.ONCE_SETTLED);
     for (int rank = hottest.size() - 1; rank >= 0; rank--) {
-      insert(new Step(hottest.get(rank), rank));
+      insert(new Step(hottest.get(rank), rank, rank));
     }
   }
 
@@ -52,9 +54,12 @@ final class HottestFirst {
       Method method = jit.method(step.id);
       if (method != null && method.isQueued() && !jit.isStopped()) {
         passed++;
-      } else if (step.rank < LAST && jit.isPublished(step.id, false)) {
+      } else if (step.turn < LAST && jit.hasCompany() && jit.isTaken(step.id)) {
         steps.remove(i++);
-        insert(new Step(step.id, step.rank + LAST));
+        insert(new Step(step.id, step.rank, step.rank + LAST));
+      } else if (step.turn == step.rank && jit.hasCompany()) {
+        steps.remove(i++);
+        insert(new Step(step.id, step.rank, jit.rankInCompany(step.rank)));
       } else {
         if (method != null && method.lacksCode()) {
           if (forecast != null) {
@@ -71,7 +76,7 @@ final class HottestFirst {
 
   private void insert(Step step) {
     int place = steps.size();
-    while (place > 0 && steps.get(place - 1).rank <= step.rank) {
+    while (place > 0 && steps.get(place - 1).turn <= step.turn) {
       place--;
     }
     steps.add(place, step);

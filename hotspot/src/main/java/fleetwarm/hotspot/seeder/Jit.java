@@ -75,6 +75,15 @@ interface Jit {
   /** Whether another seeder has published it: one of this cohort, unless any will do. */
   boolean isPublished(long id, boolean anyCodeWillDo);
 
+  /** Whether other seeders are known to compile the same hot methods. */
+  boolean hasCompany();
+
+  /** Whether any of them has published it, of whatever cohort. */
+  boolean isTaken(long id);
+
+  /** A higher rank, by which each of them takes other methods first. */
+  int rankInCompany(int rank);
+
   /** Which of so many methods to take next, from 0, so that seeders take different ones. */
   int pick(int count);
 

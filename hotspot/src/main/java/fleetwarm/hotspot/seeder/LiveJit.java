@@ -117,6 +117,22 @@ record LiveJit(Vm vm, Capturer capturer, Heir heir, Division division) implement
   }
 
   @Override
+  public boolean hasCompany() {
+    return division.hasCompany();
+  }
+
+  @Override
+  public boolean isTaken(long id) {
+    VmMethod method = vm.methodWith(id);
+    return method != null && division.isTaken(Routine.of(method).toString());
+  }
+
+  @Override
+  public int rankInCompany(int rank) {
+    return division.rankInCompany(rank);
+  }
+
+  @Override
   public int pick(int count) {
     return division.next(count);
   }

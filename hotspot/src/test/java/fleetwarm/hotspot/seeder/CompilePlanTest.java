@@ -7,8 +7,10 @@ import fleetwarm.hotspot.seeder.CompilePlan.Stage;
 import fleetwarm.hotspot.seeder.Settling.Phase;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,28 @@ class CompilePlanTest {
     finish(jit);
 
     assertThat(jit.entries).hasSameSizeAs(jit.all).doesNotHaveDuplicates();
+  }
+
+  /** They go by one clock, and hear of each other's entries a third of a second late. */
+  @Test
+  void seedersOfThreeCohorts_haveTheHottestBetweenThemSooner_andEachCompilesThemAll()
+      throws IOException {
+    RecordedJit alone = afterAWait(payments());
+    alone.runUntil(() -> !alone.plan.hasHottest());
+    List<RecordedJit> three =
+        List.of(afterAWait(payments()), afterAWait(payments()), afterAWait(payments()));
+
+    Set<Long> published = new HashSet<>();
+    for (long nowMs = 0; !published.containsAll(alone.entries); nowMs += 333) {
+      long untilMs = nowMs;
+      three.forEach(jit -> jit.runUntil(() -> jit.nowMs >= untilMs));
+      three.forEach(jit -> published.addAll(jit.entries));
+      three.forEach(jit -> jit.publishedByOthers.addAll(published));
+    }
+
+    assertThat(three.getFirst().nowMs).isLessThan(alone.nowMs * 3 / 4);
+    finish(three.getFirst());
+    assertThat(three.getFirst().entries).containsAll(alone.entries);
   }
 
   /** Beside a busy service it once took ten minutes. */

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.seeder;
 
 import fleetwarm.hotspot.seeder.Settling.Phase;
+import fleetwarm.sharing.Division;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,7 @@ final class RecordedJit implements Jit {
   boolean isHeir;
   long nowMs;
   int longestBacklog;
+  private final Division division = new Division("", /* divides= */ true);
   private final Deque<Recorded> queue = new ArrayDeque<>();
   private @Nullable Recorded compiling;
   private long endMs;
@@ -200,6 +202,21 @@ final class RecordedJit implements Jit {
   @Override
   public boolean isPublished(long id, boolean anyCodeWillDo) {
     return publishedByOthers.contains(id);
+  }
+
+  @Override
+  public boolean hasCompany() {
+    return !publishedByOthers.isEmpty();
+  }
+
+  @Override
+  public boolean isTaken(long id) {
+    return publishedByOthers.contains(id);
+  }
+
+  @Override
+  public int rankInCompany(int rank) {
+    return division.rankInCompany(rank);
   }
 
   @Override

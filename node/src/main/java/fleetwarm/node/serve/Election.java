@@ -16,15 +16,13 @@ import java.util.function.BooleanSupplier;
  * What one node knows of the seeders of one build and cohort. It is handed the time, and belongs to
  * one thread at a time.
  *
- * <p>Nodes share only the {@link Round}. The first in a fixed order gives places away at once, and
- * a seeder tells every node that it holds one. Each later node steps in only when a place has
- * stayed vacant for a while longer. So a herd is settled by one node, and a disagreement costs a
- * seeder too many. A <em>round</em> lasts until one of its seeders is done. See
+ * <p>Nodes share only the {@link Round}. The first in a fixed order gives the one place away at
+ * once, and a seeder tells every node that it holds it. Each later node steps in only when the
+ * place has stayed vacant for a while longer. So a herd is settled by one node, and a disagreement
+ * costs a seeder too many. A <em>round</em> lasts until one of its seeders is done. See
  * journal/choosing-seeders.md.
  */
 final class Election {
-  static final int PLACES = 2;
-
   /** For each node that comes before this one. */
   static final long DEFERENCE_MS = 10_000;
 
@@ -38,7 +36,7 @@ final class Election {
   private static final int MOST_REMEMBERED = 64;
 
   /** The stance is that of the question until the seeder has confirmed that it is one. */
-  private record Place(Stance stance, long heardAtMs) {}
+  private record Place(Stance stance, boolean lacksTraffic, long heardAtMs) {}
 
   private final Map<Long, Place> places = new HashMap<>();
 
@@ -137,7 +135,7 @@ final class Election {
       return Verdict.CHOSEN; // The question was held up on its way.
     }
     // Its last answer may have been lost, and its place given away by another node since.
-    if (places.remove(bid.id()) != null && places.size() < PLACES) {
+    if (places.remove(bid.id()) != null && hasRoom()) {
       seat(bid, nowMs);
       return Verdict.CHOSEN;
     }
@@ -148,7 +146,7 @@ final class Election {
     }
     boolean isStart = bid.stance() == Stance.STARTING;
     boolean isVacant =
-        isOpen && places.size() < PLACES && losses.allowAnother(nowMs) && (isStart || takesRunning);
+        isOpen && hasRoom() && losses.allowAnother(nowMs) && (isStart || takesRunning);
     if (!isVacant && !(isStart && callsForARound(nowMs))) {
       return isOpen ? Verdict.TAKEN : Verdict.SEEDED;
     }
@@ -173,7 +171,7 @@ final class Election {
         count(Math.max(rounds + 1, wantedRound), nowMs);
         takesRunning = false;
       } else if (!isOpen && !hasCode) {
-        // After a restart it cannot know whether the other seeder was lost, and no start may come.
+        // After a restart it cannot know whether a second seeder was lost, and no start may come.
         takesRunning = true;
       }
       isOpen = true;
@@ -181,7 +179,7 @@ final class Election {
       wantedUntilMs = Long.MIN_VALUE;
     }
     if (places.size() < MOST_REMEMBERED || places.containsKey(bid.id())) {
-      places.put(bid.id(), new Place(bid.stance(), nowMs));
+      places.put(bid.id(), new Place(bid.stance(), lacksTraffic(bid), nowMs));
     }
   }
 
@@ -246,6 +244,16 @@ final class Election {
   private boolean callsForARound(long nowMs) {
     boolean isLacking = reports == REPORTS && nowMs >= reseedsAtMs;
     return (isLacking || rounds < wantedRound) && !isBusy() && losses.allowAnother(nowMs);
+  }
+
+  /** A seeder that gets no traffic may be a spare, so it gets one other beside it. */
+  private boolean hasRoom() {
+    return places.size() < 2 && places.values().stream().allMatch(Place::lacksTraffic);
+  }
+
+  private static boolean lacksTraffic(Bid bid) {
+    return bid.stance() == Stance.IDLE
+        || (bid.stance() == Stance.SEEDING && bid.lacking() == Bid.STARVES);
   }
 
   private boolean isBusy() {

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import static fleetwarm.node.serve.SimElection.LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import fleetwarm.client.Bidder;
 import fleetwarm.node.serve.SimElection.Instance;
 import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Stance;
@@ -43,8 +44,35 @@ class ElectionTest {
     return started.stream().filter(instance -> instance.bidder.isChosen()).toList();
   }
 
+  /** The first gets no traffic until it has a second beside it. */
+  private static void startTwoSeeders(SimElection sim) {
+    sim.start(20, true);
+    sim.run(5_000);
+    Bidder first = sim.seeders().get(0).bidder;
+    first.report(Stance.IDLE, 0, sim.nowMs);
+    sim.run(10_000);
+    first.report(Stance.SEEDING, 0, sim.nowMs);
+    sim.run(5_000);
+    assertThat(sim.seeders()).hasSize(2);
+  }
+
   @Test
-  void reseed_ofASeededBuild_takesTwoLaterStartsOnce() {
+  void seeder_waitsForProfilesWithoutTraffic_oneOtherSeedsBesideIt() {
+    forEachSeed(
+        sim -> {
+          sim.start(20, true);
+          sim.run(5_000);
+          for (int turn = 0; turn < 3; turn++) {
+            tell(sim, sim.seeders(), Stance.SEEDING, Bid.STARVES);
+            sim.run(5_000);
+            assertThat(sim.seeders()).hasSize(2);
+          }
+          assertThat(later(sim, 20)).isEmpty();
+        });
+  }
+
+  @Test
+  void reseed_ofASeededBuild_takesALaterStartOnce() {
     forEachSeed(
         sim -> {
           sim.writesStamps = true;
@@ -55,13 +83,13 @@ class ElectionTest {
             sim.run(MINUTE_MS);
             assertThat(sim.seeders()).hasSize(before);
             List<Instance> again = later(sim, 50);
-            assertThat(again).hasSize(2);
+            assertThat(again).hasSize(1);
             tell(sim, again, Stance.DONE, 0);
             IntStream.range(0, SimElection.NODES).forEach(sim::restart);
             sim.run(MINUTE_MS);
             later(sim, 50);
             sim.run(MINUTE_MS);
-            assertThat(sim.seeders()).hasSize(before + 2);
+            assertThat(sim.seeders()).hasSize(before + 1);
           }
         });
   }
@@ -75,30 +103,30 @@ class ElectionTest {
           sim.request = 2;
           assertThat(later(sim, 50)).isEmpty();
           tell(sim, first, Stance.DONE, 0);
-          assertThat(later(sim, 50)).hasSize(2);
+          assertThat(later(sim, 50)).hasSize(1);
         });
   }
 
   @Test
-  void herd_quickNodes_twoSeedWithinASecond() {
+  void herd_quickNodes_oneSeedsWithinASecond() {
     forEachSeed(
         sim -> {
           sim.start(HERD, true);
           sim.run(1_000);
-          assertThat(sim.seeders()).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
           sim.run(2 * MINUTE_MS);
-          assertThat(sim.seeders()).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
         });
   }
 
   @Test
-  void herd_nodesTakeSecondsAndLoseAFifth_twoOrThreeSeed() {
+  void herd_nodesTakeSecondsAndLoseAFifth_oneOrTwoSeed() {
     forEachSeed(
         sim -> {
           sim.delayMs = node -> sim.random.nextInt(5) == 0 ? LOST : sim.random.nextInt(2_500);
           sim.start(HERD, true);
           sim.run(MINUTE_MS);
-          assertThat(sim.seeders()).hasSizeBetween(2, 3);
+          assertThat(sim.seeders()).hasSizeBetween(1, 2);
         });
   }
 
@@ -112,12 +140,12 @@ class ElectionTest {
           assertThat(sim.seeders()).isEmpty();
           sim.delayMs = node -> 1;
           sim.run(MINUTE_MS);
-          assertThat(sim.seeders()).hasSizeBetween(2, 3);
+          assertThat(sim.seeders()).hasSizeBetween(1, 2);
         });
   }
 
   @Test
-  void herd_firstTwoNodesAreDead_twoSeedWithinSeconds() {
+  void herd_firstTwoNodesAreDead_oneSeedsWithinSeconds() {
     forEachSeed(
         sim -> {
           sim.isInTouch[sim.node(0)] = false;
@@ -125,9 +153,9 @@ class ElectionTest {
           sim.delayMs = node -> sim.isInTouch[node] ? 1 : LOST;
           sim.start(HERD, true);
           sim.run(3_000);
-          assertThat(sim.seeders()).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
           sim.run(MINUTE_MS);
-          assertThat(sim.seeders()).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
         });
   }
 
@@ -138,7 +166,7 @@ class ElectionTest {
           sim.delayMs = node -> node == sim.node(0) ? LOST : 1;
           sim.start(HERD, true);
           sim.run(MINUTE_MS);
-          assertThat(sim.seeders()).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
         });
   }
 
@@ -153,7 +181,7 @@ class ElectionTest {
             sim.restart(node);
             sim.run(10_000);
           }
-          assertThat(sim.seeders()).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
         });
   }
 
@@ -161,13 +189,29 @@ class ElectionTest {
   void seeder_lostWhileAllNodesRestart_isReplacedByARunningInstance() {
     forEachSeed(
         sim -> {
-          sim.start(20, true);
-          sim.run(5_000);
+          startTwoSeeders(sim);
           sim.hasCode = true;
           sim.seeders().get(0).isCutOff = true;
           IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+          sim.run(10_000);
+          tell(sim, sim.seeders().subList(1, 2), Stance.IDLE, 0);
           sim.run(MINUTE_MS);
           assertThat(sim.seeders()).hasSize(3);
+        });
+  }
+
+  @Test
+  void seeder_aloneAndLostWhileAllNodesRestart_isReplacedByARunningInstance() {
+    forEachSeed(
+        sim -> {
+          sim.writesStamps = true;
+          sim.start(20, true);
+          sim.run(5_000);
+          tell(sim, sim.seeders(), Stance.SEEDING, 0);
+          sim.seeders().get(0).isCutOff = true;
+          IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+          sim.run(MINUTE_MS);
+          assertThat(sim.seeders()).hasSize(2);
         });
   }
 
@@ -181,10 +225,10 @@ class ElectionTest {
           Instance lost = sim.seeders().get(0);
           lost.isCutOff = true;
           sim.run(Stance.LEASE_MS + 2_000);
-          assertThat(sim.seeders()).hasSize(3);
+          assertThat(sim.seeders()).hasSize(2);
           lost.isCutOff = false;
           sim.run(MINUTE_MS);
-          assertThat(sim.seeders()).hasSize(3);
+          assertThat(sim.seeders()).hasSize(2);
         });
   }
 
@@ -197,8 +241,8 @@ class ElectionTest {
           tell(sim, sim.seeders(), Stance.QUIT, Bid.GAVE_UP);
           sim.run(10 * MINUTE_MS);
 
-          assertThat(sim.seeders()).hasSize(2);
-          assertThat(later(sim, 20)).hasSize(2);
+          assertThat(sim.seeders()).hasSize(1);
+          assertThat(later(sim, 20)).hasSize(1);
         });
   }
 
@@ -234,7 +278,7 @@ class ElectionTest {
   void seeder_diesAfterEachNodeWasCutOffManyTimes_isReplacedAtOnce() {
     forEachSeed(
         sim -> {
-          sim.start(2, true);
+          sim.start(1, true);
           sim.run(5_000);
           for (int turn = 0; turn < 6 * SimElection.NODES; turn++) {
             int away = turn % SimElection.NODES;
@@ -257,7 +301,7 @@ class ElectionTest {
           sim.run(30 * MINUTE_MS);
           sim.seeders().get(0).isCutOff = true;
           sim.run(Stance.LEASE_MS + 7_000);
-          assertThat(sim.seeders()).hasSize(3);
+          assertThat(sim.seeders()).hasSize(2);
         });
   }
 
@@ -283,8 +327,7 @@ class ElectionTest {
   void seeders_oneIsDoneAndBothEnd_areNotReplaced() {
     forEachSeed(
         sim -> {
-          sim.start(20, true);
-          sim.run(5_000);
+          startTwoSeeders(sim);
           tell(sim, sim.seeders().subList(0, 1), Stance.DONE, 0);
           sim.seeders().forEach(seeder -> seeder.isCutOff = true);
           sim.run(MINUTE_MS);
@@ -297,8 +340,7 @@ class ElectionTest {
   void seeders_oneIsDoneAndThenAllNodesRestart_noMoreSeed() {
     forEachSeed(
         sim -> {
-          sim.start(20, true);
-          sim.run(5_000);
+          startTwoSeeders(sim);
           Instance late = sim.seeders().get(1);
           late.isCutOff = sim.random.nextBoolean();
           tell(sim, sim.seeders().subList(0, 1), Stance.DONE, 0);
@@ -313,7 +355,7 @@ class ElectionTest {
   }
 
   @Test
-  void lack_afterTheSeedersAreDone_twoLaterStartsSeed() {
+  void lack_afterTheSeedersAreDone_aLaterStartSeeds() {
     forEachSeed(
         sim -> {
           List<Instance> first = sim.start(20, true);
@@ -326,8 +368,8 @@ class ElectionTest {
           assertThat(later(sim, 20)).as("for what no seeder can share").isEmpty();
           lack(sim, first, 500);
           sim.run(MINUTE_MS);
-          assertThat(sim.seeders()).as("no running instance").hasSize(2);
-          assertThat(later(sim, HERD)).hasSize(2);
+          assertThat(sim.seeders()).as("no running instance").hasSize(1);
+          assertThat(later(sim, HERD)).hasSize(1);
         });
   }
 
@@ -337,9 +379,12 @@ class ElectionTest {
     List<Instance> first = sim.start(20, true);
     sim.run(5_000);
     tell(sim, sim.seeders(), Stance.IDLE, 0);
+    sim.run(5_000);
+    assertThat(sim.seeders()).hasSize(2);
+    tell(sim, sim.seeders(), Stance.IDLE, 0);
     assertThat(later(sim, 20)).isEmpty();
     lack(sim, first, 500);
-    assertThat(later(sim, 20)).hasSize(2);
+    assertThat(later(sim, 20)).hasSize(1);
   }
 
   @Test
