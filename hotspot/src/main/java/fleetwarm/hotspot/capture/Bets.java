@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Claims what C2 relies on beyond parsed instructions: classes, intrinsics and dependencies. */
 final class Bets {
-  /** The one on the method that a call selects, whose third argument is the class that it names. */
+  /** The one on the method that a call selects. That is followed by the class and method named. */
   private static final int SELECTED_METHOD = Unpublished.DEPENDENCY_ON_SELECTED_METHOD;
 
   private final Compilation compilation;
@@ -108,6 +108,16 @@ final class Bets {
   private void claimDependencies() throws Refusal {
     for (Object named : arguments(compilation, SELECTED_METHOD, 2)) {
       naming.claim(new Linked(naming.of((Class<?>) named)));
+    }
+    // An archive of JDK 21 can leave another method in the place of one that a class lacks.
+    List<Object> selected = arguments(compilation, SELECTED_METHOD, 1);
+    List<Object> called = arguments(compilation, SELECTED_METHOD, 3);
+    for (int i = 0; i < called.size(); i++) {
+      VmMethod one = (VmMethod) selected.get(i);
+      VmMethod other = (VmMethod) called.get(i);
+      if (!one.name().equals(other.name()) || !one.descriptor().equals(other.descriptor())) {
+        throw new Refusal(Reason.UNTRACED, "a class's table has " + one + " for " + other);
+      }
     }
   }
 
