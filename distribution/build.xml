@@ -2,7 +2,7 @@
 <!-- Lays out the product in target/fleetwarm. The lab is built after that, since its tests run the
      product, and the demo is part of the archive. So the lab calls the last two targets. -->
 <project>
-  <property name="programs" value="fleetwarm,bin/java,lib/portable/**"/>
+  <property name="programs" value="fleetwarm,bin/java,lib/portable/**,lib/hotspot/heap.so*"/>
 
   <macrodef name="note-length">
     <attribute name="file"/>
@@ -33,11 +33,11 @@
     <copy todir="${fleetwarm.home}" overwrite="true">
       <fileset dir="${fleetwarm.root}/launcher/target/files"/>
     </copy>
-    <chmod dir="${fleetwarm.home}" includes="${programs}" perm="755"/>
     <copy file="${fleetwarm.root}/app/target/instance.jar" todir="${fleetwarm.home}/lib"/>
     <copy todir="${fleetwarm.home}/lib/hotspot">
       <fileset dir="${fleetwarm.root}/hotspot/target/lib" erroronmissingdir="false"/>
     </copy>
+    <chmod dir="${fleetwarm.home}" includes="${programs}" perm="755"/>
     <echo file="${fleetwarm.home}/conf/version" message="fleetwarm ${project.version}${line.separator}"/>
     <!-- By these the launcher knows a copy that was cut short, which would stop the JVM. -->
     <note-length file="lib/hotspot/heap.so"/>

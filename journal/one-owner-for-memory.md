@@ -32,7 +32,7 @@ With native memory tracking, which itself takes 11 to 14. The instances had 2,40
 | A mapped file | Not built. A thread that waits for a page inside `Unsafe` holds up every safepoint, and a full disk is a signal. |
 | **A file without a name, by `pread` and `pwrite`** | Chosen. At a kill, the group had 72 KB of cache left, so the kernel had taken back all of it, dirty pages too. |
 
-**Cost.** 105 MB of disk for Keycloak, a descriptor, and one or two system calls for a block that is read. The kernel counts those writes as the process's, so `savings` subtracts them. A tester saw a heap take up to 2.6 s to fill in place of about one, while the kernel wrote out 57 MiB of dirty pages. A [frozen disk](bugs/frozen-disk-holds-up-an-instance.md) can keep the process from ending.
+**Cost.** 105 MB of disk for Keycloak, a descriptor, and one or two system calls for a block that is read. The kernel counts those writes as the process's, so `savings` subtracts them. A tester saw a heap take up to 2.6 s to fill in place of about one, while the kernel wrote out 57 MiB of dirty pages. A [frozen disk](bugs/frozen-disk-holds-up-an-instance.md) could keep the process from ending, so another process now writes the file.
 
 ## What may stay
 

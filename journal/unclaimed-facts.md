@@ -94,7 +94,7 @@ A woven method's digest no longer travels as an intrinsic's, because only byteco
 
 None of these was run. Hot plain `java` has the first four too.
 
-- **A native intrinsic that is bound anew,** as by JNI's `RegisterNatives` on `System.nanoTime`. Shared code keeps the intrinsic.
+- **A native intrinsic whose function an agent swaps in JVMTI's event for bindings.** [`RegisterNatives` is heard.](bugs/intrinsic-is-bound-anew.md)
 - **What an intrinsic skips between a `VarHandle` and its accessor,** such as `VarHandleGuards`. And the arithmetic behind Poly1305, if the agent that weaves it is attached later. [The other calls of interfaces and handles](bugs/intrinsic-skips-a-callee-behind-a-handle.md) are followed.
 - **A redefinition that adds a store** into a final static of a class file before version 53.
 - **The JDK's loaders are taken to delegate.** A service could define a class in one of the JDK's packages in its own loader, through reflection on `ClassLoader`.

@@ -37,8 +37,7 @@ For a static variable, the readers are all functions that refer to it in the dis
 | Change | Who else reads it | Verdict |
 | --- | --- | --- |
 | Redirected calls in `libjvm.so` | Profilers, through `/proc/self/maps` | [The text stays one mapping.](bugs/profiler-cannot-start-beside-the-agent.md) |
-| Slots of C++ vtables | The JVM. `jhsdb` knows a class by its table's address, which stays. | The pages are read-only again. |
-| The addresses of `mmap` and `syscall` in the C library's table | The dynamic loader, `dlsym` and `dladdr` | Each call is passed on with its arguments. The page no longer splits the library. |
+| Slots of C++ vtables | The JVM. `jhsdb` knows a class by its table's address, which stays. | Each page [gets the access that it had](bugs/agent-seals-a-profilers-page.md). |
 | The second mapping of `libjvm.so` | `jhsdb` | [Moved above the library](bugs/jhsdb-cannot-read-an-instance.md) |
 | Anonymous pages of code, and 64 spare bytes behind the JVM's first stubs | Profilers and crash reports, which have no name for them | Each procedure keeps a frame pointer. The pages stay writable. |
 | A page of a class archive, made writable in a seeder | Nobody: the copy is private | Harmless |
@@ -51,6 +50,7 @@ For a static variable, the readers are all functions that refer to it in the dis
 | --- | --- | --- |
 | Sockets, pipes and the scratch file | Children, and the limit on descriptors | All are closed at an exec. Our jar is open as the JDK's own jars are. |
 | The service's descriptors in our child | The service's peers | [Closed by the child](bugs/counters-reader-keeps-the-services-sockets.md) |
+| The keeper of the scratch file | `ps`, and whoever waits for a control group to empty | [An orphan that ends with the service](bugs/frozen-disk-holds-up-an-instance.md) |
 | Signal handlers | | We install none. A would-be seeder replaces the JDK's table of signals with one that notes each lookup. |
 | The properties `fleetwarm.*` | Any code | Cleared before the service's. `jps -v` and JVMTI still show the options. |
 | The environment, between two starts of `java` | Other preloaded libraries | [Passed on as it came](bugs/preload-runs-another-injector-twice.md), but for our own variables |

@@ -1,9 +1,15 @@
-# A seeder that has ended keeps its file locks (open)
+# A seeder that had ended kept its file locks
 
 **Found by** a model that read the manual, with [the ports](ended-seeder-keeps-its-ports.md).
 
-**Shows as.** A successor that does not wait for the process's end cannot take a lock while the seeder compiles and saves.
+**Showed as.** A successor that does not wait for the process's end could not take a lock while the seeder compiled and saved.
 
-**Why it stays.** A lock says that nobody else writes, and the end of a process frees it only when all threads are dead. We cannot suspend a library's own threads, such as those in which RocksDB compacts, nor a thread amid a native call. To free a lock beside those could corrupt the service's data, which is worse than a wait. Not tried: freeing only the locks of `FileChannel`, in a process where no thread is in native code.
+**Cause.** The exit suspends the service's threads, and left their descriptors open. A lock says that nobody else writes, so it may go only when no thread can.
 
-**Test.** `faults/seeder/ended-seeder-keeps-its-locks`, an expected failure.
+**Fix.** `wire/Locks` closes each locked file once the service's threads are suspended and each has been seen asleep. A thread amid a write is not asleep, and stops as it comes back to Java. That holds only for the JDK's native code, and [`heap.so` knows](library-maps-a-file-unseen.md) whether any other has been bound.
+
+**Left (open).** A service that has called a library keeps its locks, since we cannot suspend that library's threads, such as those in which RocksDB compacts. Two ways were weighed, and not built. To park those threads in a signal handler could leave a lock of `malloc` held, and a handler of `atexit` that joins them would hang. To end such a seeder at once would leave each job with a lock and a library cold for good. A write to a FUSE file system sleeps as a wait does, so it can end after the lock has gone.
+
+**Cost.** One read in `/proc` for each descriptor, after the service has stopped, and one for each thread if there is a lock.
+
+**Tests.** `faults/seeder/ended-seeder-keeps-its-locks`, which failed before. `lock-is-freed-amid-a-write` guards against a fix that is too eager. `ended-seeder-with-a-library-keeps-its-locks` is expected to fail.

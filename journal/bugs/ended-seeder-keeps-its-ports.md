@@ -15,4 +15,4 @@
 
 **Cost.** A few system calls for each descriptor, after the service has stopped. `--metrics` no longer answers during that part of a seeder's exit.
 
-It still [keeps its file locks](ended-seeder-keeps-its-locks.md).
+[Its file locks](ended-seeder-keeps-its-locks.md) came later.

@@ -17,7 +17,9 @@
 | `/proc/self/maps` shows a file | The file may be mapped and cut between two looks. |
 | A preloaded `mmap` is called | A downcall and JNA look the function up in the C library itself. |
 
-**Left.** The hook misses a library with its own `syscall` instruction, and one that was bound before `heap.so` was loaded. A critical downcall of `mmap` cannot wait for the discard, which follows on another thread.
+**Later.** That watch gave way to [one on bindings](library-maps-a-file-unseen.md).
+
+**Left at the time.** The hook misses a library with its own `syscall` instruction, and one that was bound before `heap.so` was loaded. A critical downcall of `mmap` cannot wait for the discard, which follows on another thread.
 
 **Cost.** A few instructions in each such call. A service whose library maps a file now compiles the methods with that claim for itself, also if Java never reads that file. In one seeding each, those were 122 of `shop`'s 15,239 methods, with 0.2% of its heat map, and 383 of `quotes`' 9,395, with 9%. Neither sample maps a file, and `quotes` kept that code with Netty's native transport loaded. A callback of JNA's counts as a mapping.
 

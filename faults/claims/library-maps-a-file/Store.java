@@ -7,7 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
-/** Reads a library's memory until its input ends, and then the page that a named function gives. */
+/** Reads a direct buffer until its input ends, and then the page that a named function gives. */
 public class Store {
   static long total;
   static long reads;
@@ -26,10 +26,10 @@ public class Store {
   }
 
   public static void main(String[] args) throws Throwable {
-    ByteBuffer page = pageOf("without_a_file");
+    ByteBuffer page = ByteBuffer.allocateDirect(8);
     for (int i = Integer.parseInt(args[0]); i > 0; i--) read(page);
     System.in.read();
-    page = pageOf(args[1]);
+    if (args.length > 1) page = pageOf(args[1]);
     try {
       read(page);
     } catch (InternalError fileIsShorter) {

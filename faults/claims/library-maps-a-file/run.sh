@@ -6,7 +6,7 @@
 gcc -shared -fPIC -pthread -o store.so "$here/store.c" 2>gcc.log || broken "$(cat gcc.log)"
 compile classes "$here/Store.java"
 jvm="$jvm --enable-native-access=ALL-UNNAMED -cp classes"
-seed Store 3000000 without_a_file
+seed Store 3000000
 plain Store 20 without_a_file
 warm Store.read Store 20 without_a_file
 control "with memory that is no file's"

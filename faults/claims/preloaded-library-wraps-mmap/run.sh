@@ -13,7 +13,7 @@ compile classes "$store/Store.java"
 jvm="$jvm --enable-native-access=ALL-UNNAMED -cp classes"
 for wrapper in usual code-beside-symbols; do
   export LD_PRELOAD="$work/$wrapper.so"
-  seed Store 3000000 without_a_file
+  seed Store 3000000
   for way in by_function by_its_large_twin by_the_c_library; do
     plain Store 20 "$way"
     grep -q refused expected || broken "plain java met no fault: $(cat expected expected.err)"

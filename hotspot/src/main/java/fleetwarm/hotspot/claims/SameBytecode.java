@@ -2,6 +2,7 @@ package fleetwarm.hotspot.claims;
 
 import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
+import fleetwarm.hotspot.install.ForeignCode;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
@@ -29,7 +30,8 @@ public final class SameBytecode extends NameClaim {
     VmMethod method = world.linkedMethod(subject);
     return method == null
         ? Verdict.NOT_YET
-        : settled(digest.is(method.bytecode().digest()) && !isExcluded(method));
+        : settled(
+            digest.is(method.bytecode().digest()) && !isExcluded(method) && !isBoundAnew(method));
   }
 
   @Override
@@ -38,7 +40,14 @@ public final class SameBytecode extends NameClaim {
     if (method == null) {
       return "its class is not linked yet";
     }
+    if (isBoundAnew(method)) {
+      return "a library has bound it to a function of its own";
+    }
     return isExcluded(method) ? "this JVM's options keep C2 off it" : "it has other bytecode";
+  }
+
+  private static boolean isBoundAnew(VmMethod method) {
+    return method.codeSize() == 0 && method.hasIntrinsic() && ForeignCode.isBehind(method);
   }
 
   /** A native method runs the same whether its callers are compiled or not. */

@@ -48,8 +48,8 @@ final class NarrowThreads {
           p.argument(0), Test.UNEQUAL, Word.of(VmClass.addressOf(Stacks.VIRTUAL_THREAD)), other);
       p.call(discard, Word.of(Image.LARGE_FRAME));
       p.mark(other);
-      p.passTo(Detours.callee(Hook.REGISTERED_NATIVE));
-      detours.redirect(Hook.REGISTERED_NATIVE, p.finish());
+      p.passTo(ForeignCode.registrar());
+      ForeignCode.setRegistrar(p.finish());
     }
   }
 }

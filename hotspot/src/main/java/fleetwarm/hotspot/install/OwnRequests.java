@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.claims.NoMappedFile;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Hook;
 import fleetwarm.hotspot.jdk.Description.Unexported;
@@ -47,7 +46,7 @@ public final class OwnRequests {
     Word method = p.argument(0);
     Word level = p.argument(2);
     Word thread = p.argument(VmCompilers.AFTER_REASON);
-    NoMappedFile.jumpIfItHolds(p, unmapped);
+    ForeignCode.jumpIfAbsent(p, unmapped);
     RawAccessors.dropUnearned(p, p.load(method, 0), isOwnThread, thread);
     p.mark(unmapped);
     OwnCode.keepFromC2(p, method, level);

@@ -1,6 +1,5 @@
 package fleetwarm.hotspot.install;
 
-import fleetwarm.hotspot.claims.NoMappedFile;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.machine.Procedure;
 import fleetwarm.hotspot.machine.Procedure.Label;
@@ -12,7 +11,7 @@ import fleetwarm.hotspot.vm.VmSymbol;
 
 /**
  * Keeps our threads from having the JDK's methods compiled through which buffers reach memory, once
- * the service has mapped a file. Their code would throw late after a fault in that file, and
+ * the service may have mapped a file. Their code would throw late after a fault in that file, and
  * without their frames, where plain {@code java} still interprets them.
  */
 public final class RawAccessors {
@@ -24,9 +23,9 @@ public final class RawAccessors {
 
   private RawAccessors() {}
 
-  /** Tells whether it is such a method, and a file has been mapped. */
+  /** Tells whether it is such a method, and a file may have been mapped. */
   public static boolean isLeftToTheService(VmMethod method) {
-    return !NoMappedFile.holds()
+    return !ForeignCode.isAbsent()
         && (method.holder.isCalled(UNSAFE) || method.holder.isCalled(SCOPED_ACCESS));
   }
 
@@ -34,7 +33,7 @@ public final class RawAccessors {
    * Assembles a function for a thread in the VM, which discards the JVM's own code for them. So it
    * does C1's code from a hand-over, which may have inlined them into a method that is cold.
    */
-  public static long discarder() {
+  static long discarder() {
     Procedure p = new Procedure();
     Label no = p.label();
     Label yes = p.label();

@@ -1,9 +1,11 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.install.ForeignCode;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.seeder.Ending;
 import fleetwarm.hotspot.vm.ExitCall;
 import fleetwarm.hotspot.vm.MainThread;
+import fleetwarm.hotspot.wire.Locks;
 import fleetwarm.hotspot.wire.Ports;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class ExitHook extends Thread {
 
   private final Instance instance;
   private boolean holdsPorts = true;
+  private @Nullable Locks locks;
   private long status = ExitCall.UNKNOWN;
   private volatile @Nullable ExitDeadline deadline;
   private volatile boolean hurries;
@@ -61,9 +64,8 @@ final class ExitHook extends Thread {
     if (set != null) {
       set.putOff(SILENT_SECONDS);
     }
-    if (isAlone && holdsPorts) {
-      holdsPorts = false;
-      releasePorts();
+    if (isAlone) {
+      makeWayForSuccessor();
     }
     if (waitedMs >= nextCheckMs && set != null) {
       nextCheckMs += SIGNAL_CHECK_MS;
@@ -76,9 +78,16 @@ final class ExitHook extends Thread {
     return !hurries && waitedMs < lastMs;
   }
 
-  private void releasePorts() {
+  private void makeWayForSuccessor() {
     try {
-      Ports.release();
+      if (holdsPorts) {
+        holdsPorts = false;
+        Ports.release();
+        locks = ForeignCode.isOnlyTheJdks() ? new Locks() : null;
+      }
+      if (locks != null) {
+        locks.releaseIfQuiet();
+      }
     } catch (OutOfMemoryError fullHeap) {
       hurry();
     }

@@ -51,8 +51,6 @@ public class CommonHooks {
           + " _ZL12thread_entry";
   public static final String THREAD_ATTACH =
       "_ZN10JavaThread18allocate_threadObjE6HandlePKcbPS_" + " attach_current_thread";
-  public static final String REGISTERED_NATIVE =
-      "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread" + " jni_RegisterNatives";
   public static final String SLOW_OBJECTS =
       "_ZN10oopFactory12new_objArrayEP5KlassiP10JavaThread" + " _ZN11OptoRuntime11new_array_CE";
   public static final String SLOW_PRIMITIVES =

@@ -184,6 +184,8 @@ public class CommonSymbols {
   public static final String INSTANCE_KLASS_COMPUTE_MODIFIER_FLAGS =
       "_ZNK13InstanceKlass22compute_modifier_flagsEv";
   public static final String INSTANCE_KLASS_FIELD = "_ZNK13InstanceKlass5fieldEi";
+  public static final String INSTANCE_KLASS_FIND_METHOD =
+      "_ZNK13InstanceKlass11find_methodEPK6SymbolS2_";
   public static final String INSTANCE_KLASS_FIND_FIELD =
       "_ZNK13InstanceKlass10find_fieldEP6SymbolS1_bP15fieldDescriptor";
   public static final String INSTANCE_KLASS_LINK_CLASS =
@@ -210,6 +212,7 @@ public class CommonSymbols {
   public static final String JNI_IS_INSTANCE_OF = "jni_IsInstanceOf";
   public static final String JNI_NEW_GLOBAL_REF = "jni_NewGlobalRef";
   public static final String JNI_NEW_OBJECT_ARRAY = "jni_NewObjectArray";
+  public static final String JNI_REGISTER_NATIVES = "jni_RegisterNatives";
   public static final String JNI_SET_OBJECT_ARRAY_ELEMENT = "jni_SetObjectArrayElement";
   public static final String JVMCI_INT_CONSTANTS =
       "_ZN14JVMCIVMStructs26localHotSpotVMIntConstantsE";
@@ -239,6 +242,8 @@ public class CommonSymbols {
   public static final String JVM_FREE_MEMORY = "JVM_FreeMemory";
   public static final String JVM_MAX_MEMORY = "JVM_MaxMemory";
   public static final String JVM_STATE_BIND_MAP = "_ZN8JVMState8bind_mapEP13SafePointNode";
+  public static final String JVM_REGISTER_NATIVE_ENTRY_POINT_METHODS =
+      "JVM_RegisterNativeEntryPointMethods";
   public static final String JVM_TOTAL_MEMORY = "JVM_TotalMemory";
   public static final String LATE_VIRTUAL_CALL_VTABLE = "_ZTV30LateInlineVirtualCallGenerator";
   public static final String LIBRARY_INTRINSIC_GENERATE =
@@ -270,6 +275,8 @@ public class CommonSymbols {
   public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
   public static final String METHOD_LOAD_SIGNATURE_CLASSES =
       "_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread";
+  public static final String METHOD_REGISTER_NATIVE =
+      "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread";
   public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";
   public static final String MHN_METHODS = "_ZL11MHN_methods";
   public static final String MHN_OBJECT_FIELD_OFFSET = "MHN_objectFieldOffset";
@@ -278,6 +285,8 @@ public class CommonSymbols {
   public static final String MUTEX_LOCK_WITHOUT_SAFEPOINT_CHECK =
       "_ZN5Mutex28lock_without_safepoint_checkEv";
   public static final String MUTEX_UNLOCK = "_ZN5Mutex6unlockEv";
+  public static final String NATIVE_LOOKUP_LOOKUP =
+      "_ZN12NativeLookup6lookupERK12methodHandleP10JavaThread";
   public static final String NMETHOD_FINALIZE_RELOCATIONS = "_ZN7nmethod20finalize_relocationsEv";
   public static final String NMETHOD_IS_UNLOADING = "_ZN7nmethod12is_unloadingEv";
   public static final String NMETHOD_MAKE_NOT_ENTRANT = "_ZN7nmethod16make_not_entrantE*";
@@ -401,7 +410,6 @@ public class CommonSymbols {
   public static final String UNSAFE_OBJECT_FIELD_OFFSET1 = "Unsafe_ObjectFieldOffset1";
   public static final String UNSAFE_STATIC_FIELD_OFFSET0 = "Unsafe_StaticFieldOffset0";
   public static final String VFRAME_JAVA_SENDER = "_ZNK6vframe11java_senderEv";
-  public static final String VM_EXIT_VM_EXITED = "_ZN7VM_Exit10_vm_exitedE";
   public static final String VM_G1_COLLECT_DOIT = "_ZN25VM_G1CollectForAllocation4doitEv";
   public static final String VM_G1_COLLECT_VTABLE = "_ZTV25VM_G1CollectForAllocation";
   public static final String VM_VERSION_CPUID_INFO = "_ZN10VM_Version11_cpuid_infoE";

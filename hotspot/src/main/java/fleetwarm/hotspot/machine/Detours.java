@@ -109,8 +109,8 @@ public final class Detours {
 
   private static final class InThisProcess extends Segments {
     @Override
-    protected Word protect(Procedure p, Word start, Word length, Word access) {
-      return p.call(Native.function("mprotect"), start, length, access);
+    protected Word call(Procedure p, String function, Word... values) {
+      return p.call(Native.function(function), values);
     }
   }
 

@@ -75,11 +75,6 @@ public final class Procedure {
         : new Word(false, 16 + (long) Long.BYTES * (index - arguments.length));
   }
 
-  /** Where this procedure's caller goes on. */
-  public Word returnAddress() {
-    return new Word(false, Long.BYTES);
-  }
-
   /** A copy that can be {@link #set}. */
   public Word variable(Word initial) {
     fetch(RAX, initial);
@@ -270,6 +265,16 @@ public final class Procedure {
       emit(0xC48148, 3); // add rsp, ...
       emit((long) Long.BYTES * pushed, 4);
     }
+    return result(RAX);
+  }
+
+  /** Makes a system call with no library. A failure gives the negated {@code errno}. */
+  public Word syscall(int number, Word... values) {
+    for (int i = 0; i < values.length; i++) {
+      fetch(ARGUMENTS[i] == RCX ? 10 : ARGUMENTS[i], values[i]);
+    }
+    fetch(RAX, Word.of(number));
+    emit(0x050F, 2);
     return result(RAX);
   }
 

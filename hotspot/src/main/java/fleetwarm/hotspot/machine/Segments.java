@@ -9,6 +9,9 @@ import fleetwarm.hotspot.machine.Procedure.Word;
  * heap.so}. Profilers take a library's extent from {@code /proc/self/maps}, and the kernel keeps a
  * page that has once been writable as a mapping of its own. So the whole segment is made writable
  * for the moment, and then gets its own access back.
+ *
+ * <p>All that the loader has sealed has been writable, and a profiler may have opened a part again
+ * for good. There only the one page changes, and only if it must.
  */
 public abstract class Segments {
   // What the procedure is asked: where to write what, and whether that has 1, 4 or 8 bytes.
@@ -37,40 +40,49 @@ public abstract class Segments {
   private static final int RUNS = 1;
   private static final int IS_WRITTEN = 2;
 
+  // A call of futex that wakes nobody and adds 0 to a word. It fails unless that is writable.
+  private static final Word FUTEX = Word.of(202);
+  private static final Word WAKE_AND_CHANGE = Word.of(0x85);
+  private static final Word ADD_ZERO = Word.of(1 << 28);
+
   private final Procedure p = new Procedure();
   private final Word object = p.argument(0);
   private final Word request = p.argument(2);
 
-  /** Calls {@code mprotect}. */
-  protected abstract Word protect(Procedure p, Word start, Word length, Word access);
+  /** Calls a function of the C library's. */
+  protected abstract Word call(Procedure p, String function, Word... values);
 
   /** A visitor for {@code dl_iterate_phdr}, whose lock keeps two writers apart. */
   public final Procedure write() {
     Label elsewhere = p.label();
-    Label whole = p.label();
+    Label sealed = p.label();
+    Label open = p.label();
     Label writable = p.label();
     Label refused = p.label();
     Word address = p.load(request, ADDRESS);
-    Word segment = around(p, object, address, elsewhere);
+    Word segment = around(address, elsewhere);
     Word flags = p.load(segment, SEGMENT_FLAGS, 4);
     Word first = p.add(p.load(object, OBJECT_BASE), p.load(segment, SEGMENT_START));
     Word end = p.add(first, p.load(segment, SEGMENT_LENGTH));
-    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, LOADED, whole);
+    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, LOADED, sealed);
     p.jumpUnlessZero(p.and(flags, IS_WRITTEN), writable);
     p.set(end, p.add(end, Native.PAGE - 1));
-    p.mark(whole);
-    // The loader does not seal a last page that holds variables too.
-    p.set(end, p.and(end, -Native.PAGE));
-    p.jumpIf(address, Test.NOT_BELOW, end, writable);
+    p.jump(open);
+    p.mark(sealed);
+    p.set(first, p.and(address, -Native.PAGE));
+    p.set(end, p.add(first, Native.PAGE));
+    Word[] trial = {FUTEX, first, WAKE_AND_CHANGE, Word.ZERO, Word.ZERO, first, ADD_ZERO};
+    p.jumpIf(call(p, "syscall", trial), Test.UNEQUAL, Word.of(-1), writable);
 
+    p.mark(open);
     Word start = p.and(first, -Native.PAGE);
-    Word length = p.subtract(end, start);
+    Word length = p.subtract(p.and(end, -Native.PAGE), start);
     Word access =
         p.or(Word.of(Native.READ), p.multiply(p.and(flags, RUNS), Word.of(Native.EXECUTE)));
-    Word error = protect(p, start, length, p.or(access, Word.of(Native.WRITE)));
+    Word error = call(p, "mprotect", start, length, p.or(access, Word.of(Native.WRITE)));
     p.jumpUnlessZero(p.low(error, 4), refused);
     store(address);
-    protect(p, start, length, access);
+    call(p, "mprotect", start, length, access);
     p.give(Word.of(WRITTEN));
     p.mark(writable);
     store(address);
@@ -95,7 +107,7 @@ public abstract class Segments {
    * Gives the header of the segment in which a {@code dl_phdr_info} has an address, or jumps. The
    * sealed part of a segment has a header too, which comes later in the list and is preferred.
    */
-  public static Word around(Procedure p, Word object, Word address, Label outside) {
+  private Word around(Word address, Label outside) {
     Label counts = p.label();
     Word place = p.subtract(address, p.load(object, OBJECT_BASE));
     Word first = p.load(object, OBJECT_SEGMENTS);

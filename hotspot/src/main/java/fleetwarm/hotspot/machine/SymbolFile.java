@@ -29,9 +29,6 @@ public abstract class SymbolFile {
   private static final int NO_SECTION = 0xFFF1;
   private static final int PATH_BYTES = 4096;
 
-  /** {@code MAP_DENYWRITE}. Linux ignores it, and {@code heap.so} knows our own mapping by it. */
-  public static final int OWN_MAPPING = 0x800;
-
   private static final int PRIVATE = 2;
   private static final int FILLED_WITH_ZEROS = 0x8022;
   private static final int IS_WRITTEN = 1;
@@ -92,15 +89,7 @@ public abstract class SymbolFile {
     Word open = call(p, "open", path, Word.of(NEVER_BLOCK_OR_INHERIT));
     Word length = call(p, "lseek", open, Word.ZERO, Word.of(2)); // From the end.
     Word file =
-        call(
-            p,
-            "mmap",
-            Word.ZERO,
-            length,
-            Word.of(Native.READ),
-            Word.of(PRIVATE | OWN_MAPPING),
-            open,
-            Word.ZERO);
+        call(p, "mmap", Word.ZERO, length, Word.of(Native.READ), Word.of(PRIVATE), open, Word.ZERO);
     call(p, "close", open);
     p.jumpIf(file, Test.EQUAL, Word.of(-1), failed);
     p.jumpIf(length, Test.BELOW, Word.of(Native.PAGE), unmap);

@@ -2,7 +2,7 @@ package fleetwarm.hotspot.measure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import fleetwarm.hotspot.memory.ScratchFile;
+import fleetwarm.hotspot.wire.Keeper;
 import fleetwarm.sharing.cli.RequestCounter;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public final class WorkCount {
   long read() throws IOException {
     return isOfRequests()
         ? new RequestCounter(counter).count()
-        : Long.parseLong(bytesWritten()) - ScratchFile.writtenBytes();
+        : Long.parseLong(bytesWritten()) - Keeper.writtenBytes();
   }
 
   private static String bytesWritten() throws IOException {

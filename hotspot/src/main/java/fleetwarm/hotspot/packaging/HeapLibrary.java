@@ -8,6 +8,7 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.packaging.JvmSymbols.Needed;
+import fleetwarm.hotspot.wire.KeeperProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,10 +17,11 @@ import java.nio.file.Path;
  * Writes {@code heap.so}, which adds room for the agent to the JVM's heap. A heap cannot grow past
  * its limit once Java runs, so this is a native agent. It lets the JVM work out all sizes as usual,
  * and raises the limit just before the heap is made. {@link PlainLimits} hides that from the
- * service. It also takes {@link QuestionNotes}, marks {@link FieldIds}, keeps a {@link
- * MappingWatch}, sets a {@link ClassBase}, and has {@link WideStacks} if its option is {@code
+ * service. It also takes {@link QuestionNotes}, marks {@link FieldIds}, watches {@link
+ * NativeBindings}, sets a {@link ClassBase}, and has {@link WideStacks} if its option is {@code
  * stacks}. It does nothing in a JVM that it does not know, or with no option, which means that the
- * launcher has not named it and no agent would hide the room.
+ * launcher has not named it and no agent would hide the room. Run as a program, it is a {@link
+ * KeeperProgram}.
  */
 public final class HeapLibrary {
   /** More than a seeder of a large service holds. It is rounded up to the collector's unit. */
@@ -59,14 +61,15 @@ public final class HeapLibrary {
     int noteQuestions = new QuestionNotes(heap.library, heap.symbols).export();
     int markIds = new FieldIds(heap.library, heap.symbols).export();
     int spareClasses = new SparedClasses(heap.library, heap.symbols).export();
-    int watchMappings = new MappingWatch(heap.library, heap.symbols).export();
+    int watchBindings = new NativeBindings(heap.library, heap.symbols).export();
     int baseClasses = new ClassBase(heap.library, heap.symbols).export();
     heap.library.add(
         "Agent_OnLoad",
         heap.onLoad(
-            hook, widenStacks, noteQuestions, markIds, spareClasses, watchMappings, baseClasses));
+            hook, widenStacks, noteQuestions, markIds, spareClasses, watchBindings, baseClasses));
     heap.library.add("fleetwarm_is_cramped", heap.tellIfCramped());
     heap.limits.export();
+    heap.library.addProgram(KeeperProgram.asProcess());
     Files.write(Path.of(args[0]), heap.library.finish("fleetwarm-heap.so"));
   }
 

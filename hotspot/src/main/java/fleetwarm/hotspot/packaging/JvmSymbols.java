@@ -51,6 +51,11 @@ final class JvmSymbols {
     ID_BY_FIELD(Unexported.JNI_FROM_REFLECTED_FIELD),
     FIELD_BY_NAME(Unexported.INSTANCE_KLASS_FIND_FIELD),
     FIELD_BY_INDEX(Unexported.INSTANCE_KLASS_FIELD),
+    FIND_NATIVE(Unexported.NATIVE_LOOKUP_LOOKUP),
+    BIND_NATIVE(Unexported.METHOD_SET_NATIVE_FUNCTION),
+    REGISTER_NATIVES(Unexported.JNI_REGISTER_NATIVES),
+    REGISTER_NATIVE(Unexported.METHOD_REGISTER_NATIVE),
+    START_DOWNCALLS(Unexported.JVM_REGISTER_NATIVE_ENTRY_POINT_METHODS),
     CLASSES_LOADER(Unexported.CLASS_CLASS_LOADER_OFFSET),
     GET_REFERENCE(Unexported.UNSAFE_GET_REFERENCE),
     TOOL_FUNCTIONS(Unexported.JVMTI_INTERFACE),
@@ -115,8 +120,8 @@ final class JvmSymbols {
     Segments segments =
         new Segments() {
           @Override
-          protected Word protect(Procedure p, Word start, Word length, Word access) {
-            return library.call(p, "mprotect", start, length, access);
+          protected Word call(Procedure p, String function, Word... values) {
+            return library.call(p, function, values);
           }
         };
     overwrite = library.addHidden(segments.write());

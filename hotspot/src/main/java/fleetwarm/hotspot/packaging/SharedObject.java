@@ -36,6 +36,7 @@ final class SharedObject {
   private final Map<String, Integer> imports = new HashMap<>();
   private int variablesEnd = VARIABLES;
   private int end = CODE;
+  private int entry;
 
   /** Returns the place of so many zeroed words. */
   int variable(int words) {
@@ -87,6 +88,11 @@ final class SharedObject {
     return addBytes(procedure.bytes());
   }
 
+  /** The same for the one that runs if the file is run as a program. It can use no import. */
+  void addProgram(Procedure procedure) {
+    entry = addHidden(procedure);
+  }
+
   /** The same for bytes that are only read. */
   int addBytes(byte[] bytes) {
     file.put(end, bytes);
@@ -99,7 +105,7 @@ final class SharedObject {
     ByteBuffer header = part(0, DYNAMIC);
     header.put("\177ELF\2\1\1".getBytes(US_ASCII)).position(16);
     header.putShort((short) 3).putShort((short) 62).putInt(1); // A library for x86-64.
-    header.putLong(0).putLong(64).putLong(0).putInt(0); // No entry point, and no sections.
+    header.putLong(entry).putLong(64).putLong(0).putInt(0); // No sections.
     header.putShort((short) 64).putShort((short) 56).putShort((short) 4).position(64);
     putSegment(header, /* type= */ 1, /* executable= */ false, 0, CODE);
     putSegment(header, /* type= */ 1, /* executable= */ true, CODE, end);

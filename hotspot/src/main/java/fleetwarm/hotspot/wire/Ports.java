@@ -126,7 +126,7 @@ public final class Ports {
     return Raw.i4(buffer);
   }
 
-  private static int[] numbersIn(String folder) {
+  static int[] numbersIn(String folder) {
     String[] names = new File(folder).list();
     int[] numbers = new int[names == null ? 0 : names.length];
     for (int i = 0; names != null && i < numbers.length; i++) {

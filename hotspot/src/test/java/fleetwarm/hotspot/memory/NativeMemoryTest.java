@@ -101,7 +101,7 @@ class NativeMemoryTest {
     }
     assertThat(memory.residentBytes()).as("of 100 MB").isLessThan(2 << 20);
     assertThat(folder).isEmptyDirectory();
-    assertThat(openFilesIn(folder)).isEqualTo(1);
+    assertThat(openFilesIn(folder)).as("with its keeper as a thread").isEqualTo(2);
     for (int i = all.length - 1; i >= 0; i--) {
       assertThat(own.readInts(all[i])).isEqualTo(new Random(i).ints(1_000).toArray());
       own.free(all[i]);

@@ -1,0 +1,73 @@
+package fleetwarm.hotspot.wire;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import fleetwarm.hotspot.machine.Raw;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.BitSet;
+
+/**
+ * Frees the file locks of a service that has ended, while its seeder works on. A lock says that
+ * nobody else writes, and a suspended thread still finishes the native call that it is in. So each
+ * thread must first have been seen asleep.
+ *
+ * <p>Make it when the service's threads stand still, and only if it has no native code of its own,
+ * whose threads could wake again.
+ */
+public final class Locks {
+  private static final int OPEN = 2;
+  private static final int DUP3 = 292;
+  private static final int READ_AND_WRITE = 2;
+  private static final int CLOSE_ON_EXEC = 0x80000;
+
+  private final BitSet locked = new BitSet();
+  private final int[] threads = Ports.numbersIn("/proc/self/task");
+
+  /** So many of those have been seen asleep. */
+  private int quiet;
+
+  public Locks() {
+    for (int descriptor : Ports.numbersIn("/proc/self/fd")) {
+      locked.set(descriptor, textOf("/proc/self/fdinfo/" + descriptor).contains("\nlock:"));
+    }
+  }
+
+  /** Call it again and again. Each file is closed as the end of the process would close it. */
+  public void releaseIfQuiet() {
+    if (locked.isEmpty()) {
+      return;
+    }
+    while (quiet < threads.length && isQuiet(threads[quiet])) {
+      quiet++;
+    }
+    if (quiet == threads.length) {
+      long path = Raw.allocate("/dev/null");
+      long nothing = Linux.call(OPEN, path, READ_AND_WRITE | CLOSE_ON_EXEC, 0);
+      Raw.UNSAFE.freeMemory(path);
+      for (int each = locked.nextSetBit(0); each >= 0; each = locked.nextSetBit(each + 1)) {
+        Linux.call(DUP3, nothing, each, CLOSE_ON_EXEC);
+      }
+      locked.clear();
+    }
+  }
+
+  /** Ours and the compilers' may never rest. */
+  private static boolean isQuiet(int thread) {
+    String status = textOf("/proc/self/task/" + thread + "/stat");
+    return status.isEmpty()
+        || status.startsWith(") S", status.lastIndexOf(')'))
+        || status.contains(" (fleetwarm-")
+        || status.contains(" CompilerThre) ");
+  }
+
+  /** It is empty for what has gone. */
+  private static String textOf(String path) {
+    try (InputStream in = new FileInputStream(path)) {
+      return new String(in.readAllBytes(), ISO_8859_1);
+    } catch (IOException gone) {
+      return "";
+    }
+  }
+}
