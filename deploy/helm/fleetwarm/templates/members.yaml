@@ -5,14 +5,16 @@
 {{- range $claim := .items }}{{ range $i := until 7 }}
 {{- if eq $claim.metadata.name (print "data-" $name "-" $i) }}{{ $volumes = max $volumes (add1 $i) }}{{ end }}
 {{- end }}{{ end }}
+{{- $record := lookup "v1" "ConfigMap" $.Release.Namespace (print $name "-members") }}
 {{- $shrinks := false }}{{ $grows := false }}
 {{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
-{{- $shrinks = lt $count (int .spec.replicas) }}
+{{- /* "kubectl scale" changes the pods, and leaves the members as they were. */}}
+{{- $shrinks = lt $count (int (max .spec.replicas (dig "data" "count" 0 $record))) }}
 {{- /* Pods that an earlier upgrade has yet to add are not ready, but those that it is stopping may be. */}}
 {{- $grows = gt $count (int (min .spec.replicas (int .status.readyReplicas))) }}
 {{- else }}
 {{- $grows = gt $volumes 0 }}
-{{- $kept := lookup "v1" "ConfigMap" $.Release.Namespace (print $name "-members") | dig "data" "count" $volumes | int }}
+{{- $kept := dig "data" "count" $volumes $record | int }}
 {{- if and $grows (gt $kept $count) }}
 {{- fail (printf "the volumes data-%s-* are of a cluster of %d nodes, which saves nothing until all have started. Install with nodes.count=%d and then upgrade to %d, or delete those volumes for an empty cache" $name $kept $kept $count) }}
 {{- end }}
