@@ -82,13 +82,19 @@ final class Privacy {
     for (VmSite site : method.bytecode().sites()) {
       Class<?> type =
           site.opcode == Bytecode.GETSTATIC && site.isResolved() ? site.resolvedClass() : null;
-      if (type != null && !type.isHidden() && VmClass.isInitialized(type)) {
-        VmField field = vm.classOf(type).field(site.memberName(), site.descriptor());
-        if (field != null && field.isStatic() && isBoundToBeHidden(field)) {
-          hideAgain(field);
-        }
+      VmField field = null;
+      for (; type != null && field == null && mayReadStatics(type); type = type.getSuperclass()) {
+        field = vm.classOf(type).field(site.memberName(), site.descriptor());
+      }
+      if (field != null && field.isStatic() && isBoundToBeHidden(field)) {
+        hideAgain(field);
       }
     }
+  }
+
+  /** What a generated class holds is judged by the path that leads to it. */
+  private static boolean mayReadStatics(Class<?> type) {
+    return !type.isHidden() && VmClass.isInitialized(type);
   }
 
   private boolean isBoundToBeHidden(VmField field) {

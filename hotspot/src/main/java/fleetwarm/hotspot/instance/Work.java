@@ -203,7 +203,7 @@ final class Work implements Monitor.Source {
     role.sharing().addStatistics(statistics);
     role.addStatistics(statistics);
     statistics.put("seeder", seeds ? 1 : 0);
-    statistics.put(Monitor.WEIGHT, role.lacksHotCode() ? Monitor.LOW_WEIGHT : Monitor.FULL_WEIGHT);
+    statistics.put(Monitor.WEIGHT, role.isSlow() ? Monitor.LOW_WEIGHT : Monitor.FULL_WEIGHT);
     statistics.put("control", isControl ? 1 : 0);
   }
 

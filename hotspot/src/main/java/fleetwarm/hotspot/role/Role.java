@@ -38,8 +38,8 @@ public interface Role extends AutoCloseable {
     return false;
   }
 
-  /** Whether it is a seeder that serves slowly, as C2 has not yet compiled what is hot. */
-  default boolean lacksHotCode() {
+  /** Whether it is a seeder that serves slowly, as it lacks hot code or C2 takes its cores. */
+  default boolean isSlow() {
     return false;
   }
 

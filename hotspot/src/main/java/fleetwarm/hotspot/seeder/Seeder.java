@@ -124,8 +124,9 @@ public final class Seeder implements Role, Observer<World> {
   }
 
   @Override
-  public boolean lacksHotCode() {
-    return reader.stage.lacksHotCode();
+  public boolean isSlow() {
+    Stage stage = reader.stage;
+    return stage.lacksHotCode() || (stage == Stage.LUKEWARM && reader.isThrough);
   }
 
   @Override

@@ -42,6 +42,9 @@ final class Settling {
   /** The opening ends when the facts have hardly grown in so long. */
   static final long OPENING_NS = 400_000_000;
 
+  /** A process that keeps a quarter of a core busy may be amid its boot, so it must use so much. */
+  static final long OPENING_CPU_NS = 1_500_000_000;
+
   /**
    * A service that keeps making classes never settles. So all waits together take at most so much
    * processor time for each of its cores, up to a few.
@@ -51,7 +54,7 @@ final class Settling {
   private static final int FEW_CORES = 4;
   private static final int MOST_LOOKS = 1000;
 
-  private record Look(long work, long facts, long atNs) {}
+  private record Look(long work, long facts, long cpuNs, long atNs) {}
 
   private final List<Look> looks = new ArrayList<>();
   private Phase phase = Phase.OPENING;
@@ -79,7 +82,7 @@ final class Settling {
       settledWork = work;
       return phase;
     }
-    Look now = new Look(work, facts, nowNs);
+    Look now = new Look(work, facts, cpuNs, nowNs);
     if (phase == Phase.OPENING ? hasOpened(now) : isSettled(now, isResting(now) ? SOME : FEW)) {
       endAt(phase == Phase.OPENING ? 0 : facts);
     } else {
@@ -109,7 +112,11 @@ final class Settling {
 
   private boolean hasOpened(Look now) {
     for (Look look : looks) {
-      if (now.atNs - look.atNs >= OPENING_NS && now.facts - look.facts <= NEW_PHASE * now.facts) {
+      long tookNs = now.atNs - look.atNs;
+      long usedNs = now.cpuNs - look.cpuNs;
+      if (tookNs >= OPENING_NS
+          && (usedNs < tookNs / 4 || usedNs >= OPENING_CPU_NS)
+          && now.facts - look.facts <= NEW_PHASE * now.facts) {
         return true;
       }
     }

@@ -17,8 +17,23 @@ class SettlingTest {
   @Test
   void next_smallProgram_neverWaits() {
     assertThat(step(1_000, 300)).isEqualTo(Phase.OPENING);
-    assertThat(step(1_000_000, 0)).isEqualTo(Phase.SETTLED);
+    assertThat(step(Settling.OPENING_CPU_NS / CPU_NS_PER_WORK, 0)).isEqualTo(Phase.SETTLED);
     assertThat(stepsInWait(1_000_000, 100, 100)).isEqualTo(0);
+  }
+
+  @Test
+  void next_smallProgramThatIdles_opensAtOnce() {
+    step(1_000, 300);
+    assertThat(step(1_000, 0)).isEqualTo(Phase.SETTLED);
+  }
+
+  /** Code from that moment would be published, and instances would keep it. */
+  @Test
+  void next_bootThatSharesItsCoreAndStallsForASecond_staysInTheOpening() {
+    step(10_000, 15_000);
+    assertThat(step(1_000_000, 0)).isEqualTo(Phase.OPENING);
+    assertThat(step(1_000_000, 500)).isEqualTo(Phase.OPENING);
+    assertThat(step(1_000_000, 30_000)).isEqualTo(Phase.PROFILING);
   }
 
   @Test
