@@ -70,7 +70,7 @@ final class ModelCache {
   ModelCache(int size, long seed) {
     nodes = Stream.generate(Node::new).limit(size).toList();
     random = new Random(seed);
-    writer.hurry(true);
+    writer.compressWith(SegmentWriter.Effort.NONE);
   }
 
   /** Saves so many entries, each in a segment of its own. */

@@ -4,6 +4,7 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.codec.MalformedException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -56,20 +57,18 @@ public final class Segment {
     return new Segment(buffer, start, length);
   }
 
-  static Segment of(Hash fingerprint, long previous, byte[] claims, byte[] entries, int level) {
-    return of(fingerprint, previous, previous, claims, entries, level);
-  }
-
-  /** {@code history} is the chain before it, also where it starts a new catalog. */
+  /**
+   * {@code history} is the chain before it, also where it starts a new catalog. {@code plain} has
+   * the claims, and then the parts and entries.
+   */
   static Segment of(
-      Hash fingerprint, long previous, long history, byte[] claims, byte[] entries, int level) {
-    ByteWriter named = new ByteWriter().unsigned(previous).unsigned(history);
-    fingerprint.write(named.bytes(claims).raw(entries));
+      Hash fingerprint, long previous, long history, byte[] plain, int claimBytes, int level) {
+    ByteWriter head = new ByteWriter().unsigned(previous).unsigned(history).unsigned(claimBytes);
     ByteWriter out = new ByteWriter();
     fingerprint.write(out);
-    out.unsigned(previous).unsigned(Hash.of(named.toByteArray()).prefix() | 1);
-    out.unsigned(claims.length).unsigned(entries.length);
-    byte[] plain = new ByteWriter().raw(claims).raw(entries).toByteArray();
+    Hash name = Hash.ofPieces(List.of(head.toByteArray(), plain, out.toByteArray()).iterator());
+    out.unsigned(previous).unsigned(name.prefix() | 1);
+    out.unsigned(claimBytes).unsigned(plain.length - claimBytes);
     if (level == Deflater.NO_COMPRESSION) {
       store(plain, out);
     } else {

@@ -20,15 +20,27 @@ public final class SegmentWriter {
   /** Small enough to be usable early and to lose little when a download breaks. */
   private static final int TARGET_BYTES = 384 << 10;
 
-  /** Level 6 takes twice as long for 3% less; see journal/a-companys-load.md. */
-  private static final int DEFLATE_LEVEL = 4;
+  /** How hard segments are compressed. Their chain is the same for each. */
+  public enum Effort {
+    /** A quarter of the time, and twice as large. */
+    NONE(Deflater.NO_COMPRESSION),
+    /** Two thirds of the time, and 6% larger. */
+    QUICK(Deflater.BEST_SPEED),
+    /** Level 6 takes twice as long for 3% less; see journal/a-companys-load.md. */
+    FULL(4);
+
+    private final int level;
+
+    Effort(int level) {
+      this.level = level;
+    }
+  }
 
   private static final long PART_HEAP_BYTES = 128;
   private static final long VARIANT_HEAP_BYTES = 64;
 
   private final Hash fingerprint;
-  private final int deflateLevel;
-  private boolean isHurried;
+  private int deflateLevel;
   private final ClaimTable claimIndexes = new ClaimTable();
   private final Map<Hash, Integer> partIndexes = new HashMap<>();
   private final Set<Long> variants = new HashSet<>();
@@ -40,7 +52,7 @@ public final class SegmentWriter {
   private long history;
 
   public SegmentWriter(Hash fingerprint) {
-    this(fingerprint, DEFLATE_LEVEL);
+    this(fingerprint, Effort.FULL.level);
   }
 
   SegmentWriter(Hash fingerprint, int deflateLevel) {
@@ -86,9 +98,9 @@ public final class SegmentWriter {
     cutAt(TARGET_BYTES);
   }
 
-  /** Whether the next segments go uncompressed: in a quarter of the time, and twice as large. */
-  public void hurry(boolean isHurried) {
-    this.isHurried = isHurried;
+  /** Holds for the next segments. */
+  public void compressWith(Effort effort) {
+    deflateLevel = effort.level;
   }
 
   /** Returns the segments for all that was added since the last call; none if nothing was. */
@@ -146,16 +158,11 @@ public final class SegmentWriter {
     if (claims.out.size() + parts.out.size() + entries.out.size() < bytes) {
       return;
     }
-    byte[] claimSection = claims.appendTo(new ByteWriter()).toByteArray();
-    byte[] entrySection = entries.appendTo(parts.appendTo(new ByteWriter())).toByteArray();
+    ByteWriter plain = claims.appendTo(new ByteWriter());
+    int claimBytes = plain.size();
+    entries.appendTo(parts.appendTo(plain));
     Segment segment =
-        Segment.of(
-            fingerprint,
-            chain,
-            history,
-            claimSection,
-            entrySection,
-            isHurried ? Deflater.NO_COMPRESSION : deflateLevel);
+        Segment.of(fingerprint, chain, history, plain.toByteArray(), claimBytes, deflateLevel);
     finished.add(segment);
     chain = segment.chain();
     history = chain;

@@ -164,7 +164,8 @@ class DecoderFuzzTest {
   }
 
   private static void readWhole(byte[] claims, byte[] entries) {
-    readWhole(Segment.of(BUILD, 0, claims, entries, Deflater.NO_COMPRESSION));
+    byte[] plain = new ByteWriter().raw(claims).raw(entries).toByteArray();
+    readWhole(Segment.of(BUILD, 0, 0, plain, claims.length, Deflater.NO_COMPRESSION));
   }
 
   private static void readWhole(Segment segment) {

@@ -9,6 +9,7 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
+import fleetwarm.protocol.SegmentWriter.Effort;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -45,11 +46,11 @@ final class ChainWriter {
   }
 
   /** Takes the next slice of the names. */
-  List<Segment> write(Iterator<Hash> names, boolean isHurried) {
+  List<Segment> write(Iterator<Hash> names, Effort effort) {
     Budgets budgets = context.room().budgets;
     SegmentWriter kept = context.room().tables.lend(this);
     SegmentWriter writer = kept != null ? kept : SegmentWriter.after(build.fingerprint(), chain);
-    writer.hurry(isHurried);
+    writer.compressWith(effort);
     sliceBytes = 0;
     long mostHeld = Math.min(budgets.tableBytes(), writer.heapBytes() + SLICE_TABLE_BYTES);
     do {

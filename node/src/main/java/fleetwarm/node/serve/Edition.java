@@ -9,7 +9,7 @@ import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
-import fleetwarm.protocol.SegmentWriter;
+import fleetwarm.protocol.SegmentWriter.Effort;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -202,7 +202,7 @@ final class Edition {
     return stored != null;
   }
 
-  /** Writes a slice of what is lacking of the view; see {@link SegmentWriter#hurry}. */
+  /** Writes a slice of what is lacking of the view. A hurried one is not compressed. */
   synchronized Progress extendTo(View view, boolean isHurried) {
     if (errand == null && view.end() >= state.covered()) {
       Need rest = new Need(state.covered(), whole.gaps());
@@ -220,8 +220,10 @@ final class Edition {
     }
     Names names = errand.names();
     View view = errand.view();
+    // A feed has few readers, and each edition compresses it again.
+    Effort effort = isHurried ? Effort.NONE : isPack ? Effort.FULL : Effort.QUICK;
     if (names.hasNext()
-        && !(context.hasRoom(build, isPack) && append(writer.write(names, isHurried)))) {
+        && !(context.hasRoom(build, isPack) && append(writer.write(names, effort)))) {
       return Progress.STUCK;
     }
     if (names.hasNext()) {

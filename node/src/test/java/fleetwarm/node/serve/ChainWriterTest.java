@@ -12,6 +12,7 @@ import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
+import fleetwarm.protocol.SegmentWriter.Effort;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -62,8 +63,7 @@ class ChainWriterTest {
 
       retiresAfterARead = retired;
       assertThat(
-              new ChainWriter(context, BUILD)
-                  .write(List.of(entry.name()).iterator(), /* isHurried= */ false))
+              new ChainWriter(context, BUILD).write(List.of(entry.name()).iterator(), Effort.FULL))
           .isEmpty();
       assertThat(warnings).hasSize(retired ? 0 : 1);
     }

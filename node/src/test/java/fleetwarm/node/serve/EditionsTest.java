@@ -18,6 +18,7 @@ import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Sealer;
+import fleetwarm.protocol.SegmentWriter.Effort;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -163,7 +164,7 @@ class EditionsTest {
 
   private long lastChainOf(long after) {
     Names names = new Names(List.of(), context.shelf(), BUILD, Need.allAfter(after), view.end());
-    return new ChainWriter(context, BUILD).write(names, /* isHurried= */ false).get(0).chain();
+    return new ChainWriter(context, BUILD).write(names, Effort.FULL).get(0).chain();
   }
 
   private Edition installAPack() {
