@@ -72,7 +72,19 @@ public final class PublishAttempt {
     return requestWith(new ArrayList<>(chunks.keySet()));
   }
 
-  /** Whether a node has lacked as many parts as there are entries. */
+  /** Whether all parts together are smaller than the code, which a second request brings again. */
+  private boolean hasLightParts() {
+    long bytes = 0;
+    for (Chunk chunk : chunks.values()) {
+      bytes += chunk.bytes().length;
+    }
+    for (Chunk code : request().chunks()) {
+      bytes -= 2L * code.bytes().length;
+    }
+    return bytes < 0;
+  }
+
+  /** Whether a node has lacked as many parts as there are entries, or any of light ones. */
   boolean hadPartsOfTheirOwn() {
     return hadPartsOfTheirOwn;
   }
@@ -89,7 +101,7 @@ public final class PublishAttempt {
         count(address, published.receipt());
       } else if (!sentParts[address]) {
         sentParts[address] = true;
-        hadPartsOfTheirOwn |= published.missing().size() >= entries.size();
+        hadPartsOfTheirOwn |= published.missing().size() >= entries.size() || hasLightParts();
         return requestWith(published.missing());
       }
     } else if (answer instanceof Answer.Refused refused

@@ -6,6 +6,7 @@ import fleetwarm.client.PublishAttempt.State;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Chunk;
 import fleetwarm.protocol.Entry;
+import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Label;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.Receipt;
@@ -101,6 +102,21 @@ class PublishAttemptTest {
     assertThat(attempt.answered(0, missing)).isNotNull();
     assertThat(attempt.answered(0, missing)).isNull();
     assertThat(attempt.state()).isEqualTo(State.PENDING);
+  }
+
+  /** Another cohort's seeder has saved most of a seeder's parts, but seldom all of a parcel's. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 1_000})
+  void hadPartsOfTheirOwn_oneOfTwoEntriesLacksItsPart_holdsIfThatIsSmallerThanTheCode(int bytes) {
+    Chunk large = Chunk.of(new byte[100]);
+    Chunk part = Chunk.of(new byte[bytes]);
+    Entry other = Entry.of(entry.label(), large.hash(), List.of(part.hash()));
+    Map<Hash, Chunk> chunks = Map.of(code.hash(), code, large.hash(), large, part.hash(), part);
+    PublishAttempt both = new PublishAttempt(List.of(entry, other), chunks, 1, EPOCH);
+    Receipt receipt = new Receipt(new Member(7, 1, 0), EPOCH, List.of(), true);
+
+    assertThat(both.answered(0, new Answer.Published(receipt, List.of(part.hash())))).isNotNull();
+    assertThat(both.hadPartsOfTheirOwn()).isEqualTo(bytes < 100);
   }
 
   private static Answer ack(int index, long epoch, Long... incarnations) {
