@@ -122,8 +122,11 @@ public final class Node implements AutoCloseable {
           store.whenDurable(room.steps.begin(Steps.Step.COMMIT));
         });
     threads.every(
-        Service.BEAT_MS, () -> threads.replica.execute(room.steps.begin(Steps.Step.REPLICA)));
-    threads.every(Service.BEAT_MS, service::beat);
+        Service.BEAT_MS,
+        () -> {
+          service.beat();
+          threads.replica.execute(room.steps.begin(Steps.Step.REPLICA));
+        });
     threads.checkEvery(1_000, spool::check);
     threads.checkEvery(1_000, service::tendPacks);
   }

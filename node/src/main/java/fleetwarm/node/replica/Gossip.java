@@ -3,9 +3,12 @@ package fleetwarm.node.replica;
 import fleetwarm.node.replica.PeerMessage.Body;
 import fleetwarm.node.replica.PeerMessage.TellLate;
 import fleetwarm.node.replica.PeerMessage.TellUses;
+import fleetwarm.node.store.BuildId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +19,10 @@ import java.util.function.Consumer;
  */
 final class Gossip {
   private static final long INTERVAL_MS = 200;
+
+  /** A build in use has news all the time, so the next use of one that was just told of waits. */
+  private static final long AGAIN_MS = 2_000;
+
   private static final long RETRY_INTERVAL_MS = 1_000;
   private static final long GIVE_UP_MS = 30_000;
 
@@ -52,6 +59,8 @@ final class Gossip {
     private final Peer peer;
     private long toldIncarnation;
     private long toldVersion;
+    private final Set<BuildId> justTold = new HashSet<>();
+    private long againAtMs = host.nowMs();
     private final Topic ofUses = new Topic();
     private final Topic ofLag = new Topic();
 
@@ -68,10 +77,22 @@ final class Gossip {
       long after = incarnation == toldIncarnation ? toldVersion : 0;
       long version = uses.version();
       if (version != after && ofUses.isDue()) {
-        ofUses.tell(new TellUses(uses.since(after)), from -> noteTold(from, incarnation, version));
+        tellOrWait(uses.since(after), after == 0, from -> noteTold(from, incarnation, version));
       }
       if (lag.shouldTellPeers() && ofLag.isDue()) {
         ofLag.tell(new TellLate(), from -> {});
+      }
+    }
+
+    private void tellOrWait(List<LastUse> news, boolean isAll, Consumer<Greeting> then) {
+      if (isAll || host.nowMs() >= againAtMs) {
+        againAtMs = host.nowMs() + AGAIN_MS;
+        justTold.clear();
+      }
+      if (justTold.addAll(news.stream().map(LastUse::build).toList()) || news.isEmpty()) {
+        ofUses.tell(new TellUses(news), then);
+      } else {
+        ofUses.dueMs = host.nowMs() + INTERVAL_MS;
       }
     }
 

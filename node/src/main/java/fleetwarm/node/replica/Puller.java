@@ -37,6 +37,10 @@ import java.util.stream.Stream;
  */
 final class Puller {
   private static final long IDLE_INTERVAL_MS = 200;
+
+  /** While all members are ready, the rounds of the heartbeats or the {@link Pulse} will do. */
+  private static final long CALM_INTERVAL_MS = 600;
+
   private static final long RETRY_INTERVAL_MS = 50;
   private static final int MAX_ENTRIES_PER_CALL = 512;
   private static final int MIN_ENTRIES_PER_CALL = 2;
@@ -161,6 +165,8 @@ final class Puller {
       rounds.onProgress();
     } else if (last != null && last.round == null) {
       readPage();
+    } else if (rounds.areAllReady()) {
+      endRound(0, CALM_INTERVAL_MS);
     } else {
       endRound(0, self.standing().serves() ? IDLE_INTERVAL_MS : RETRY_INTERVAL_MS);
     }

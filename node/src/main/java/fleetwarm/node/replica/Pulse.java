@@ -4,6 +4,9 @@ package fleetwarm.node.replica;
 final class Pulse {
   private static final long INTERVAL_MS = 500;
 
+  /** Heartbeats ask for rounds at the same interval, and may be a beat late. */
+  private static final long GRACE_MS = 100;
+
   /** One failure may be a hiccup, and readiness should not flap. */
   private static final int FAILURES_IN_A_ROW = 2;
 
@@ -23,7 +26,18 @@ final class Pulse {
     if (!serves) {
       failures = 0;
       partials = 0;
-    } else if (host.nowMs() >= dueMs) {
+    } else {
+      tryIfDue(host.nowMs());
+    }
+  }
+
+  /** Call it when another read asks for rounds. A try that is nearly due then shares them. */
+  void joinARead() {
+    tryIfDue(host.nowMs() + 2 * GRACE_MS);
+  }
+
+  private void tryIfDue(long byMs) {
+    if (byMs >= dueMs) {
       dueMs = Long.MAX_VALUE;
       barriers.add(this::onOutcome);
     }
@@ -33,7 +47,7 @@ final class Pulse {
     boolean failed = outcome == Barriers.Outcome.CUT_OFF;
     failures = failed ? failures + 1 : 0;
     partials = outcome == Barriers.Outcome.UNCONFIRMED ? partials + 1 : 0;
-    dueMs = host.nowMs() + (failed ? 0 : INTERVAL_MS);
+    dueMs = host.nowMs() + (failed ? 0 : INTERVAL_MS + GRACE_MS);
   }
 
   /** Whether its reads end, but without a confirmed majority. */

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of a cluster. Call {@link #tick} every {@link #TICK_MS}. */
 public final class Replica {
-  public static final long TICK_MS = 25;
+  public static final long TICK_MS = 50;
 
   private final Store store;
   private final Host host;
@@ -383,6 +383,7 @@ public final class Replica {
   /** The same for all builds but those of which it says that it {@linkplain View#lags lags}. */
   public void promptView(Consumer<View> onView, Consumer<? super Refused> onRefusal) {
     if (servesElse(onRefusal)) {
+      pulse.joinARead();
       barriers.addForNames((outcome, lagging) -> answer(outcome, lagging, onView, onRefusal));
       advance();
     }

@@ -113,6 +113,12 @@ final class Rounds {
         .filter(self::hasSameMembers);
   }
 
+  /** Whether this node and all its peers are in touch and confirmed. */
+  boolean areAllReady() {
+    return self.standing() == Standing.READY
+        && inTouch().filter(word -> word.standing() == Standing.READY).count() == peers.size();
+  }
+
   /** Whether no puller has just begun to copy entries of the build. */
   boolean isLeftAlone(Hash build) {
     return pullers.values().stream().noneMatch(puller -> puller.hasJustTaken(build));

@@ -180,7 +180,7 @@ final class Channel {
   /** Whether a turn would find nothing to do, as in most channels at most beats. */
   private boolean isDormant() {
     return !working
-        && !wanted
+        && !urgent
         && context.nowMs() < dormantUntilMs
         && context.shelf().build(build.fingerprint()).lastSequence() == restingAt;
   }
@@ -325,7 +325,7 @@ final class Channel {
     }
     editions.prune();
     reports.age(context.nowMs());
-    dormantUntilMs = editions.all().isEmpty() ? restUntilMs : Long.MIN_VALUE;
+    dormantUntilMs = wanted && scheduler.awaitsQuiet() ? Long.MIN_VALUE : restUntilMs;
     return hasMore;
   }
 

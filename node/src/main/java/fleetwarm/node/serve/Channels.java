@@ -33,6 +33,9 @@ final class Channels {
   /** A node that takes longer to hear from a majority lets its followers look for a better one. */
   private static final long PROMPT_MS = 300;
 
+  /** With more, rounds are a small part of the work, and polls had better be spread. */
+  private static final int FEW_FOLLOWERS = 1_000;
+
   private static final int MAX_CHANNELS = 256;
   private static final long IDLE_MS = 3_600_000;
 
@@ -54,7 +57,8 @@ final class Channels {
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
   private final History history = new History();
   private volatile @Nullable View latest;
-  private long heartbeatDueMs;
+  private volatile long heartbeatDueMs;
+  private volatile boolean hasFewFollowers = true;
 
   Channels(ServingContext context) {
     this.context = context;
@@ -90,8 +94,16 @@ final class Channels {
       of(poll).expect(poll);
       boots.add(poll);
     } else {
-      arrivals.add(poll);
+      boolean isLong = poll.follow().waitMs() >= Heartbeat.LONGEST_WAIT_MS;
+      arrivals.add(isLong && hasFewFollowers ? endedBeforeAHeartbeat(poll) : poll);
     }
+  }
+
+  /** Its follower's next poll then shares the heartbeat's round between the peers. */
+  private Poll endedBeforeAHeartbeat(Poll poll) {
+    long someEndMs = heartbeatDueMs - 3 * BEAT_MS / 2;
+    long earlierMs = Math.floorMod(poll.deadlineMs() - someEndMs, Heartbeat.INTERVAL_MS);
+    return poll.until(poll.deadlineMs() - earlierMs);
   }
 
   private void boot(View view, List<Poll> polls) {
@@ -112,6 +124,7 @@ final class Channels {
     }
     boolean isHeartbeatDue = takeHeartbeat();
     if (isHeartbeatDue) {
+      hasFewFollowers = followers() <= FEW_FOLLOWERS;
       lobby.dropAbandoned();
       onHeartbeat.run();
     }
@@ -144,9 +157,11 @@ final class Channels {
 
   /** It goes by the clock, as the beats of a busy node drift, and followers count heartbeats. */
   private boolean takeHeartbeat() {
-    long lateMs = context.nowMs() - heartbeatDueMs + BEAT_MS / 2;
+    long dueMs = heartbeatDueMs;
+    long lateMs = context.nowMs() - dueMs + BEAT_MS / 2;
     if (lateMs >= 0) {
-      heartbeatDueMs += (1 + lateMs / Heartbeat.INTERVAL_MS) * Heartbeat.INTERVAL_MS;
+      long intervals = 1 + lateMs / Heartbeat.INTERVAL_MS;
+      heartbeatDueMs = dueMs + intervals * Heartbeat.INTERVAL_MS;
     }
     return lateMs >= 0;
   }

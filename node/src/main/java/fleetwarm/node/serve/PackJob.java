@@ -3,8 +3,9 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans, writes and stores one pack on the press threads, or loads a stored one. Each slice is a
@@ -24,6 +25,8 @@ final class PackJob {
   // Read these only once the progress is no longer MORE.
   private Holding madeOf;
   private long digest;
+  private @Nullable PlanSample sample;
+  private boolean wasNeedless;
   private long costMs;
   private boolean wasHurried;
 
@@ -42,8 +45,8 @@ final class PackJob {
     madeOf = build;
   }
 
-  /** Closes the edition unwritten if the plan turns out to have the digest {@code served}. */
-  void start(Reports reports, OptionalLong served) {
+  /** Closes the edition unwritten if the plan turns out to be needless. */
+  void start(Reports reports, Predicate<PackPlan> isNeedless) {
     Runnable timed = context.begin(Steps.Step.PACK);
     whenWhole =
         () -> {
@@ -56,7 +59,9 @@ final class PackJob {
           PackPlan plan =
               PackPlan.of(context.shelf(), build.id(), reports.ranking(context.shelf()), places);
           digest = plan.digest();
-          if (served.equals(OptionalLong.of(digest))) {
+          sample = plan.sample();
+          wasNeedless = isNeedless.test(plan);
+          if (wasNeedless) {
             edition.close();
           } else {
             PackFolder folder = context.room().spool.packs;
@@ -128,6 +133,15 @@ final class PackJob {
 
   long digest() {
     return digest;
+  }
+
+  /** Null for a stored pack. */
+  @Nullable PlanSample sample() {
+    return sample;
+  }
+
+  boolean wasNeedless() {
+    return wasNeedless;
   }
 
   /** Whether some of it is uncompressed. */

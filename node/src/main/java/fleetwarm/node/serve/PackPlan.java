@@ -17,8 +17,14 @@ import java.util.Queue;
  *     with all that the build has
  * @param hasEveryEntry whether the ranking and the places left nothing out
  */
-record PackPlan(List<Hash> names, boolean hasEveryRoutine, boolean hasEveryEntry) {
-  private record Place(int choice, long hotness, Hash name) {}
+record PackPlan(
+    List<Hash> names, PlanSample sample, boolean hasEveryRoutine, boolean hasEveryEntry) {
+  private record Place(int choice, long hotness, Hash name) {
+    /** The order among the spare variants matters little. */
+    long key() {
+      return choice == 0 ? name.prefix() : ~name.prefix();
+    }
+  }
 
   private static final Comparator<Place> ORDER =
       Comparator.comparingInt(Place::choice)
@@ -45,6 +51,7 @@ record PackPlan(List<Hash> names, boolean hasEveryRoutine, boolean hasEveryEntry
         });
     return new PackPlan(
         lastFirst.stream().sorted(ORDER).map(Place::name).toList(),
+        new PlanSample(lastFirst.stream().mapToLong(Place::key).toArray()),
         routines[0] <= maxPlaces,
         lastFirst.size() == entries[0]);
   }

@@ -4,8 +4,8 @@ import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +23,10 @@ final class PackScheduler {
   private static final int PAUSE_IF_MUCH_CHANGED = 4;
   private static final int PAUSE_IF_LITTLE_CHANGED = 30;
 
-  /** That pause doubles with each such pack in a row: in a rollout, reports never stop. */
-  private static final int MOST_DOUBLINGS = 4;
+  /** That pause doubles with each such plan in a row: in a rollout, reports never stop. */
+  private static final int MOST_DOUBLINGS = 6;
+
+  private static final long LONGEST_PAUSE_MS = 300_000;
 
   /** A large pack is soon stale again while its build grows, and new entries reach it anyway. */
   private static final long PAUSE_WHILE_SEEDED_MS = 60_000;
@@ -52,6 +54,8 @@ final class PackScheduler {
   private Basis last = begun;
   private volatile long servedBytes;
   private long servedDigest;
+  private @Nullable PlanSample servedSample;
+  private long servedAtMs;
   private boolean wasHurried;
   private long lastCostMs;
   private long lastAtMs;
@@ -87,11 +91,12 @@ final class PackScheduler {
     boolean isServed = job.edition.equals(editions.current());
     if (progress == Progress.DONE) {
       servedDigest = job.digest();
+      servedSample = job.sample();
+      servedAtMs = context.nowMs();
       servedBytes = job.madeOf().bytes();
       wasHurried = job.wasHurried();
       if (!isServed) {
         editions.install(job.edition);
-        doublings = hasChangedMuch(begun.entries()) ? 0 : Math.min(doublings + 1, MOST_DOUBLINGS);
       }
     } else if (isServed && !job.edition.isClosed()) {
       isStuck = !context.hasRoom(job.edition.build, /* forPack= */ true);
@@ -103,7 +108,11 @@ final class PackScheduler {
       job.edition.close();
     }
     // A pack that was given up is tried again after the usual pause.
-    last = job.digest() == servedDigest ? begun : last;
+    if (progress == Progress.DONE || job.wasNeedless()) {
+      boolean isLittle = !isServed && !hasChangedMuch(begun.entries());
+      doublings = isLittle ? Math.min(doublings + 1, MOST_DOUBLINGS) : 0;
+      last = begun;
+    }
     lastCostMs = Math.max(MIN_COST_MS, job.costMs());
     lastAtMs = context.nowMs();
     end();
@@ -140,28 +149,42 @@ final class PackScheduler {
       entriesSeen = build.entries();
       grewAtMs = context.nowMs();
     }
-    long quietMs = Math.max(QUIET_MS, entriesSeen / ENTRIES_PER_QUIET_MS);
-    boolean isQuiet = context.nowMs() - grewAtMs >= quietMs && entriesSeen <= MAX_UNASKED_ENTRIES;
+    boolean isQuiet = !awaitsQuiet() && entriesSeen <= MAX_UNASKED_ENTRIES;
     boolean hasWaited =
         !context.room().isLarge(build) || context.nowMs() - lastAtMs >= PAUSE_WHILE_SEEDED_MS;
     boolean isWanted = isQuiet || (bootedAtMs > lastAtMs && hasWaited);
-    boolean isDue = editions.current() == null ? isQuiet : isWanted && isStale();
+    boolean isDue = editions.current() == null ? isQuiet : isWanted && isStale(build);
     if (!unloaded.isEmpty()
         || (isDue && running == null && context.room().hasRoomForUnasked(build, context.nowMs()))) {
       start(build, view);
     }
   }
 
+  /** Whether the build has only just grown. */
+  boolean awaitsQuiet() {
+    return context.nowMs() - grewAtMs < Math.max(QUIET_MS, entriesSeen / ENTRIES_PER_QUIET_MS);
+  }
+
   private boolean hasChangedMuch(long entries) {
     return entries - last.entries() > last.entries() / 4;
   }
 
-  private boolean isStale() {
+  private boolean isStale(Holding build) {
+    // The stocker would store a pack for this, and the channel would then build it once more.
+    boolean isSoonStocked =
+        build.bytes() - servedBytes > context.room().budgets.sliceBytes()
+            && context.nowMs() - grewAtMs >= PackStocker.QUIET_MS / 2;
     long gained = entriesSeen - last.entries();
     int pause =
-        hasChangedMuch(entriesSeen) ? PAUSE_IF_MUCH_CHANGED : PAUSE_IF_LITTLE_CHANGED << doublings;
+        hasChangedMuch(entriesSeen) || isSoonStocked
+            ? PAUSE_IF_MUCH_CHANGED
+            : PAUSE_IF_LITTLE_CHANGED << doublings;
     return (gained > 0 || wasHurried || reports.version() != last.reports())
-        && context.nowMs() - lastAtMs >= pause * lastCostMs;
+        && context.nowMs() - lastAtMs >= Math.min(pause * lastCostMs, longestPauseMs());
+  }
+
+  private long longestPauseMs() {
+    return Math.max(LONGEST_PAUSE_MS, PAUSE_IF_LITTLE_CHANGED * lastCostMs);
   }
 
   /**
@@ -186,15 +209,28 @@ final class PackScheduler {
     }
     begun = new Basis(build.entries(), reports.version());
     running = next;
-    boolean mayBeSame = !isFirst && !wasHurried && build.entries() == last.entries();
     if (isFirst) {
       editions.install(running.edition);
     }
     if (stored != null) {
       running.load(stored);
     } else {
-      running.start(reports, mayBeSame ? OptionalLong.of(servedDigest) : OptionalLong.empty());
+      running.start(reports, isFirst || wasHurried ? plan -> false : needlessFor(build));
     }
+  }
+
+  /** What a build has gained since its pack follows that pack anyway. */
+  private Predicate<PackPlan> needlessFor(Holding build) {
+    long gainedBytes = build.bytes() - servedBytes;
+    long digest = servedDigest;
+    PlanSample sample = servedSample;
+    if (sample != null
+        && context.room().isLarge(build)
+        && gainedBytes <= Math.min(context.room().budgets.sliceBytes(), servedBytes / 16)
+        && context.nowMs() - servedAtMs < PackStocker.REPLAN_MS) {
+      return plan -> sample.willDoFor(plan.sample());
+    }
+    return plan -> gainedBytes == 0 && plan.digest() == digest;
   }
 
   /** Half of a pack's time is compression, which can be made up for once no other pack waits. */

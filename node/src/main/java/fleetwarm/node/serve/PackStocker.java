@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackStocker {
   /** A build that has gained nothing for so long gets its pack. An idle stocker waits as long. */
-  private static final long QUIET_MS = 10_000;
+  static final long QUIET_MS = 10_000;
 
   /** After a try that stored nothing. */
   private static final long RETRY_MS = 60_000;
 
   /** A pack that is only a little out of date is planned anew so often at most. */
-  private static final long REPLAN_MS = 3_600_000;
+  static final long REPLAN_MS = 3_600_000;
 
   private final ServingContext context;
   private final PackFolder folder;
@@ -166,17 +166,17 @@ final class PackStocker {
       return;
     }
     triedAtMs.put(build.id(), context.nowMs());
-    OptionalLong same = OptionalLong.empty();
+    Predicate<PackPlan> isSame = plan -> false;
     if (last != null) {
       last.hasNewReports = false;
       last.plannedAtMs = context.nowMs();
       PackLabel label = last.label;
       if (label != null && !label.wasHurried() && label.build().equals(build)) {
-        same = OptionalLong.of(label.digest());
+        isSame = plan -> plan.digest() == label.digest();
       }
     }
     running = job;
-    job.start(new Reports(tallies, build.id(), cohort, context.nowMs()), same);
+    job.start(new Reports(tallies, build.id(), cohort, context.nowMs()), isSame);
   }
 
   /** Those that have used the build here. A node that has only pulled it goes by who published. */

@@ -27,6 +27,10 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply, bool
     return new Poll(follow, bookmark, deadlineMs, reply, true);
   }
 
+  Poll until(long earlierMs) {
+    return new Poll(follow, bookmark, earlierMs, reply, isPartial);
+  }
+
   /** Whether the follower has yet to finish a pack. */
   boolean isBoot() {
     return follow.cursor().position().length == 0;

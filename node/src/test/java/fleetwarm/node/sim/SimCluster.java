@@ -19,6 +19,7 @@ final class SimCluster implements AutoCloseable {
 
   final World world = new World(1, Bug.NONE, line -> {});
   final List<SimNode> nodes = new ArrayList<>();
+  final SimNetwork network = new SimNetwork(world, nodes);
   final Path folder;
 
   /** For the services that start from now on. */
@@ -30,7 +31,6 @@ final class SimCluster implements AutoCloseable {
   SimCluster(Budgets budgets, Path folder) {
     this.budgets = budgets;
     this.folder = folder;
-    SimNetwork network = new SimNetwork(world, nodes);
     for (int i = 0; i < NAMES.size(); i++) {
       nodes.add(new SimNode(world, new Members(NAMES, i), network, node -> {}));
     }

@@ -47,7 +47,16 @@ final class SimReader {
     poll();
   }
 
+  /** Asks no more, and tells where it is. */
+  Cursor leave() {
+    segmentsLeft = -1;
+    return new Cursor(reader.chain(), position);
+  }
+
   private void poll() {
+    if (segmentsLeft < 0) {
+      return;
+    }
     Cursor cursor = new Cursor(reader.chain(), position);
     cluster
         .serviceOf(node)
