@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ public final class Replica {
   private volatile Sender sender;
   private @Nullable Gossip gossip;
   private @Nullable Gaps gaps;
+  private boolean isFirstSinceStop;
 
   /**
    * @param acceptLoss whether to settle for what all members have left, though most have lost data
@@ -100,10 +103,15 @@ public final class Replica {
     return roster.names().indexOf(self.members().selfName());
   }
 
+  /** Call it before {@link #share}. The test says of a run whether no other has followed it. */
+  public void checkLastStop(LongPredicate wasLast) {
+    isFirstSinceStop = wasLast.test(self.identity().runs().previous());
+  }
+
   /** From now on, tells the peers of these uses and of late feeds, and hears of theirs. */
   public void share(Uses uses, FeedLag lag, InstantSource wallClock) {
     gossip = new Gossip(uses, lag, self, rounds.peers(), host);
-    gaps = new Gaps(self, store, host, wallClock);
+    gaps = new Gaps(self, store, host, wallClock, isFirstSinceStop);
   }
 
   /** See {@link NodeStatus#lastGapEpochMs}. */
@@ -112,13 +120,14 @@ public final class Replica {
   }
 
   /**
-   * Notes that the node is stopping as it was told to, and runs {@code then} once that is durable.
+   * Notes that the node is stopping as it was told to. {@code then} gets the run that has ended,
+   * once that is durable.
    */
-  public void noteCleanStop(Runnable then) {
+  public void noteCleanStop(LongConsumer then) {
     if (gaps != null) {
       gaps.noteCleanStop();
     }
-    store.whenDurable(then);
+    store.whenDurable(() -> then.accept(self.identity().runs().current()));
   }
 
   public void tick() {
