@@ -7,6 +7,7 @@ import fleetwarm.hotspot.vm.LongMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a seeder has compiled when: first the hottest methods, then what the JVM asks for by
@@ -118,6 +119,10 @@ final class CompilePlan {
   private LongMap<Notes> notesById = new LongMap<>();
   private HottestFirst hottest = new HottestFirst();
   private Disuse disuse = new Disuse();
+
+  /** One that a redefinition has cut short. */
+  private @Nullable Forecast forecast;
+
   private Stage stage = Stage.OPENING;
   private boolean hurries;
   private boolean leavesOutLukewarm;
@@ -311,11 +316,15 @@ final class CompilePlan {
 
   /** A seeder that has inherited no order takes one from its own profiles. */
   private void endWait(Jit jit) {
-    List<Method> methods = noteFirstCode(jit.methods(ProfileWriter.LUKEWARM));
+    if (forecast == null) {
+      forecast = new Forecast(warmestFirst(noteFirstCode(jit.methods(ProfileWriter.LUKEWARM)), 0));
+    }
     if (!hasInherited) {
-      hottest.order(new Forecast(warmestFirst(methods, 0), jit));
+      forecast.make(jit);
+      hottest.order(forecast);
       lacksCallers = true;
     }
+    forecast = null;
     forgetRequests();
     hasHeard = true;
     stage = Stage.CATCHING_UP;

@@ -64,10 +64,21 @@ final class Forecast {
   private final LongMap<Node> byVersion = new LongMap<>();
   private final LongMap<Node> byId = new LongMap<>();
 
-  /** Tells C2 the sizes, as it inlines no method whose code is large. */
-  Forecast(List<Method> methods, Jit jit) {
-    List<Outline> outlines = jit.outlines(methods);
-    for (int i = 0; i < methods.size(); i++) {
+  private final List<Method> methods;
+  private final List<Outline> outlines = new ArrayList<>();
+  private int told;
+
+  Forecast(List<Method> methods) {
+    this.methods = methods;
+  }
+
+  /**
+   * Tells C2 the sizes, as it inlines no method whose code is large. This takes a second, so it
+   * goes on where a redefinition has cut it short.
+   */
+  void make(Jit jit) {
+    jit.addOutlines(methods, outlines);
+    for (int i = nodes.size(); i < methods.size(); i++) {
       Node node = new Node(methods.get(i), outlines.get(i));
       nodes.add(node);
       byVersion.put(node.method.version(), node);
@@ -75,7 +86,9 @@ final class Forecast {
     }
     for (Node node : nodes) {
       sizeCalleesFirst(node);
-      jit.expectSize(node.method.id(), node.bytes);
+    }
+    while (told < nodes.size() && jit.expectSize(methods.get(told).id(), nodes.get(told).bytes)) {
+      told++;
     }
   }
 

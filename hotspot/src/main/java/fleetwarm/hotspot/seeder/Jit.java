@@ -48,11 +48,14 @@ interface Jit {
   /** Null once it is unloaded. */
   @Nullable Method method(long id);
 
-  /** One for each of these. */
-  List<Outline> outlines(List<Method> methods);
+  /**
+   * Adds one for each of these methods that has none yet. The one that was being read when a call
+   * was cut short keeps an empty one, since a breakpoint in it would do that for good.
+   */
+  void addOutlines(List<Method> methods, List<Outline> outlines);
 
-  /** Has C2 take its code to be so large, until it has any. */
-  void expectSize(long id, int bytes);
+  /** Has C2 take its code to be so large, until it has any. False if this JVM cannot. */
+  boolean expectSize(long id, int bytes);
 
   /** Keeps C2 from folding the private statics that a method loads. */
   void steerAhead(long id);

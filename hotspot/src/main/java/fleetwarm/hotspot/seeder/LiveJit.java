@@ -7,6 +7,7 @@ import fleetwarm.hotspot.install.MethodState;
 import fleetwarm.hotspot.install.OwnCode;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Raw;
+import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.names.Routine;
 import fleetwarm.hotspot.record.Steering;
 import fleetwarm.hotspot.record.VmProfile;
@@ -58,21 +59,27 @@ record LiveJit(Vm vm, Capturer capturer, Heir heir, Division division) implement
   }
 
   @Override
-  public List<Outline> outlines(List<Method> methods) {
+  public void addOutlines(List<Method> methods, List<Outline> outlines) {
     Outlines reader = new Outlines(vm);
-    List<Outline> outlines = new ArrayList<>();
-    for (Method each : methods) {
-      VmMethod method = vm.methodWith(each.id());
-      outlines.add(method == null ? new Outline(1, 0, 0, 0, List.of()) : reader.of(method));
+    for (int i = outlines.size(); i < methods.size(); i++) {
+      outlines.add(new Outline(1, 0, 0, Integer.MAX_VALUE, List.of()));
+      VmMethod method = vm.methodWith(methods.get(i).id());
+      if (method != null) {
+        outlines.set(i, reader.of(method));
+      }
     }
-    return outlines;
   }
 
   @Override
-  public void expectSize(long id, int bytes) {
+  public boolean expectSize(long id, int bytes) {
     VmMethod method = vm.methodWith(id);
-    if (method != null) {
-      heir.expectSize(method, bytes);
+    try {
+      if (method != null) {
+        heir.expectSize(method, bytes);
+      }
+      return true;
+    } catch (UnsupportedJvm builtOtherwise) {
+      return false;
     }
   }
 

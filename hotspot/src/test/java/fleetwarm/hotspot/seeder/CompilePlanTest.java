@@ -2,6 +2,7 @@ package fleetwarm.hotspot.seeder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import fleetwarm.hotspot.seeder.CompilePlan.Stage;
 import fleetwarm.hotspot.seeder.Settling.Phase;
@@ -86,9 +87,23 @@ class CompilePlanTest {
   void hottest_goByTheirWorkForEachByte() {
     RecordedJit jit = new RecordedJit("9000 0 90\n8000 0 5\n90000 0 20\n900000 0 5\n400 0 1");
 
-    Forecast forecast = new Forecast(jit.methods(0), jit);
+    Forecast forecast = new Forecast(jit.methods(0));
+    forecast.make(jit);
 
     assertThat(forecast.hottest(RecordedJit.HOT)).containsExactly(4L, 3L, 2L, 1L);
+  }
+
+  @Test
+  void wait_ends_thoughRedefinitionsKeepCuttingItsForecastShort() {
+    RecordedJit jit = new RecordedJit(THREE_HOT);
+    jit.outlinesBetweenRedefinitions = 1;
+    jit.enter(Phase.PROFILING);
+
+    assertThatIllegalStateException().isThrownBy(() -> jit.enter(Phase.SETTLED));
+    assertThatIllegalStateException().isThrownBy(() -> jit.enter(Phase.SETTLED));
+    finish(jit);
+
+    assertThat(jit.entries).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
   @Test

@@ -60,6 +60,7 @@ final class RecordedJit implements Jit {
   boolean isHeir;
   long nowMs;
   int longestBacklog;
+  int outlinesBetweenRedefinitions = Integer.MAX_VALUE;
   private final Division division = new Division("", /* divides= */ true);
   private final Deque<Recorded> queue = new ArrayDeque<>();
   private @Nullable Recorded compiling;
@@ -150,8 +151,13 @@ final class RecordedJit implements Jit {
   }
 
   @Override
-  public List<Outline> outlines(List<Method> methods) {
-    return methods.stream().map(method -> outlineOf(get(method.id()))).toList();
+  public void addOutlines(List<Method> methods, List<Outline> outlines) {
+    for (int left = outlinesBetweenRedefinitions; outlines.size() < methods.size(); left--) {
+      if (left == 0) {
+        throw new IllegalStateException("redefined");
+      }
+      outlines.add(outlineOf(get(methods.get(outlines.size()).id())));
+    }
   }
 
   /** Each call is as much work as another, and goes on to each callee that has as many. */
@@ -165,8 +171,9 @@ final class RecordedJit implements Jit {
   }
 
   @Override
-  public void expectSize(long id, int bytes) {
+  public boolean expectSize(long id, int bytes) {
     get(id).expectedBytes = bytes;
+    return true;
   }
 
   @Override
