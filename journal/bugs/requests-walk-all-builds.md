@@ -10,6 +10,6 @@
 
 A list of all builds still grows with them, page by page. So does a census with the followers that it counts, and a scrape with those and with the services. None of them runs on an event loop.
 
-**Cost.** A scrape tells only of the builds that are in use, each service's latest, and the 1,024 that have changed last. The first status by name, or scrape, after a start reads each build's notes once.
+**Cost.** A scrape tells only of the builds that are in use, each service's latest, and the 1,024 that have changed last. After a start a node reads each build's notes once, for a fifth of its time at most. Leaving that to the first question failed: under overload a `revoke` then took 56 s.
 
 **Test.** `ManyBuildsTest`.

@@ -42,8 +42,9 @@ final class Kinship {
       return new Family(Scope.ownerOf(build), tie, text);
     }
 
-    static Family ofAnyOwner(Tie tie, String text) {
-      return new Family("", tie, text);
+    /** A build can mention many long names, so only their hashes are kept. */
+    static Family named(String name) {
+      return new Family("", Tie.NAME, Integer.toHexString(name.hashCode()));
     }
   }
 
@@ -88,10 +89,17 @@ final class Kinship {
         .toList();
   }
 
-  /** The builds of any owner that mention a name; null if it could not read the changes in time. */
+  /** Reads changes ahead, so that no question has to read all builds while the node is busy. */
+  synchronized void readAhead(BooleanSupplier isOverdue) {
+    var unused = changes.catchUpUnless(isOverdue);
+  }
+
+  /**
+   * The builds of any owner that may mention a name; null if it could not read the changes in time.
+   */
   synchronized @Nullable List<Holding> mentioning(String name, BooleanSupplier isOverdue) {
     return changes.catchUpUnless(isOverdue)
-        ? latestOf(Family.ofAnyOwner(Tie.NAME, name)).map(shelf::build).toList()
+        ? latestOf(Family.named(name)).map(shelf::build).toList()
         : null;
   }
 
@@ -145,7 +153,7 @@ final class Kinship {
       its.add(Family.of(build, Tie.RELEASE, record.notes().code()));
       its.add(Family.of(build, Tie.OWNER, ""));
     }
-    record.notes().mentioned().forEach(name -> its.add(Family.ofAnyOwner(Tie.NAME, name)));
+    record.notes().mentioned().forEach(name -> its.add(Family.named(name)));
     String service = Gauges.serviceOf(record.status(0, 0));
     if (!service.isEmpty()) {
       its.add(Family.of(build, Tie.SERVICE, service));

@@ -49,6 +49,7 @@ public final class Service {
 
   private static final int BEATS_PER_SECOND = 10;
   private static final int MAX_FETCHES = 4_096;
+  private static final long READ_AHEAD_MS = 200;
   private static final int FEW_ENTRIES = 8;
   private static final int MAX_READINGS = 16_384;
 
@@ -146,10 +147,13 @@ public final class Service {
   }
 
   /**
-   * Deletes and makes stored packs. Call every second, from a thread that may wait for the disk.
+   * Deletes and makes stored packs, and reads notes ahead. Call every second, from a thread that
+   * may wait for the disk.
    */
   public void tendPacks() {
     stocker.tend(standing.get().isReady() ? channels.latestView() : null);
+    long endMs = context.nowMs() + READ_AHEAD_MS;
+    records.kinship.readAhead(() -> context.nowMs() >= endMs);
   }
 
   private void logFullness() {

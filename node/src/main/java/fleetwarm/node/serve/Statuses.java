@@ -140,19 +140,19 @@ final class Statuses {
     if (asked.name().isEmpty()) {
       return fill(holdings.after(null, scope), 2);
     }
-    List<Holding> named = records.kinship.mentioning(asked.name(), endOfAPage());
+    List<Holding> meant =
+        asked.mayBeDigits() ? holdings.beginningWith(asked.name(), scope) : List.of();
+    boolean isAFingerprint = !meant.isEmpty() && asked.name().length() == 2 * Hash.BYTES;
+    List<Holding> named =
+        isAFingerprint ? List.of() : records.kinship.mentioning(asked.name(), endOfAPage());
     if (named == null) {
       return new Page(List.of(), /* isCut= */ true);
     }
-    Map<Hash, Holding> meant = new TreeMap<>();
-    named.forEach(build -> meant.put(build.id().fingerprint(), build));
-    if (asked.mayBeDigits()) {
-      holdings
-          .beginningWith(asked.name(), scope)
-          .forEach(build -> meant.put(build.id().fingerprint(), build));
-    }
-    meant.keySet().removeIf(build -> !scope.admits(build));
-    return fill(meant.values().stream(), 2);
+    Map<Hash, Holding> all = new TreeMap<>();
+    Stream.concat(meant.stream(), named.stream())
+        .filter(build -> scope.admits(build.id().fingerprint()))
+        .forEach(build -> all.put(build.id().fingerprint(), build));
+    return fill(all.values().stream(), 2);
   }
 
   private Page fill(Stream<Holding> builds, int pages) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What the nodes allocate shows their work, whatever else the machine does. */
 class ManyBuildsTest {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int FEW = 1_100;
   private static final int MANY = 8 * FEW;
 
@@ -50,6 +51,9 @@ class ManyBuildsTest {
     Request.Retire ask =
         new Request.Retire(Request.Retire.Step.ASK, fingerprint(0), 0, 0, 1, List.of());
     Map<String, Long> costs = new LinkedHashMap<>();
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+    assertLists(1, new Request.Status("pay-" + first));
+    costs.put("the first name", THREADS.getCurrentThreadAllocatedBytes() - before);
     costs.put("idling", bytesOf(() -> cluster.runFor(1_000)));
     costs.put("name", bytesOf(() -> assertLists(1, new Request.Status("pay-7"))));
     costs.put("digits", bytesOf(() -> assertLists(1, new Request.Status("0000000A"))));
@@ -60,13 +64,12 @@ class ManyBuildsTest {
   }
 
   private static long bytesOf(Runnable work) {
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     work.run(); // The first reads what has changed.
-    long before = threads.getCurrentThreadAllocatedBytes();
+    long before = THREADS.getCurrentThreadAllocatedBytes();
     for (int i = 0; i < 20; i++) {
       work.run();
     }
-    return (threads.getCurrentThreadAllocatedBytes() - before) / 20;
+    return (THREADS.getCurrentThreadAllocatedBytes() - before) / 20;
   }
 
   private void assertLists(int builds, Request request) {
