@@ -2,6 +2,7 @@ package fleetwarm.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import fleetwarm.protocol.Hash;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +89,7 @@ public final class Door implements AutoCloseable {
   private final NavigableSet<Caller> urgent = new TreeSet<>(BY_AGE);
   private final NavigableSet<Caller> patient = new TreeSet<>(BY_AGE);
 
+  private long lookedNs = System.nanoTime();
   private long callers;
   private int nextLoop;
   private volatile boolean needsRoom;
@@ -155,6 +158,7 @@ public final class Door implements AutoCloseable {
     closeOlder(silent, SILENCE_NS);
     closeOlder(urgent, LINE_NS);
     closeOlder(patient, LINE_NS);
+    hastenTheRevoked();
     boolean isBehind = acceptSome();
     letIn(isBehind ? 1 : Integer.MAX_VALUE);
     if (isBehind) {
@@ -165,6 +169,18 @@ public final class Door implements AutoCloseable {
   private static void closeOlder(NavigableSet<Caller> line, long ageNs) {
     while (!line.isEmpty() && System.nanoTime() - line.first().sinceNs > ageNs) {
       line.first().hangUp();
+    }
+  }
+
+  /** A revocation must reach the instances that no loop has time for, too. */
+  private void hastenTheRevoked() {
+    if (System.nanoTime() - lookedNs >= TimeUnit.MILLISECONDS.toNanos(LOOK_MS)) {
+      lookedNs = System.nanoTime();
+      Set<Hash> builds = urgency.revoking().get();
+      if (!builds.isEmpty()) {
+        patient.removeIf(
+            each -> each.followed != null && builds.contains(each.followed) && urgent.add(each));
+      }
     }
   }
 
@@ -240,6 +256,8 @@ public final class Door implements AutoCloseable {
     final long number = ++callers;
     final long sinceNs = System.nanoTime();
 
+    @Nullable Hash followed;
+
     private final SocketChannel socket;
     private final Admission.Place place;
     private byte[] first = new byte[0];
@@ -293,7 +311,11 @@ public final class Door implements AutoCloseable {
       silent.remove(this);
       if (new String(first, ISO_8859_1).startsWith("POST " + PeerFrames.PATH)) {
         moveTo(peerLoop, () -> {});
-      } else if (first.length == FIRST_BYTES || urgency.isIn(first)) {
+        return;
+      }
+      Urgency.Verdict verdict = urgency.of(first);
+      followed = verdict.followed();
+      if (first.length == FIRST_BYTES || verdict.isUrgent()) {
         patient.remove(this);
         urgent.add(this);
       } else if (patient.add(this)) {

@@ -38,7 +38,7 @@ public final class Server {
     metrics = new Metrics(context.room().steps);
     admission = new Admission(maxConnections, metrics.connections, context.log());
     budget = new BodyBudget(context.clockMs());
-    urgency = new Urgency(context.sealer());
+    urgency = new Urgency(context.sealer(), service::buildsBeingRevoked);
     this.onBug = onBug;
     routes = new Routes(service, context, metrics, sender);
   }

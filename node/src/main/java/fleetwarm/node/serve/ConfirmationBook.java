@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -33,7 +34,7 @@ final class ConfirmationBook {
   private final Map<Hash, List<Poll>> held = new HashMap<>();
 
   /** When a tool last asked about each revoked build. */
-  private final Map<Hash, Long> countedAtMs = new HashMap<>();
+  private final Map<Hash, Long> countedAtMs = new ConcurrentHashMap<>();
 
   /** Takes a long poll whose instance has dropped the code, and returns whether it has. */
   boolean hold(Poll poll) {
@@ -52,6 +53,10 @@ final class ConfirmationBook {
     countedAtMs.put(build, nowMs);
     held.getOrDefault(build, List.of()).forEach(ConfirmationBook::answer);
     held.remove(build);
+  }
+
+  Set<Hash> counted() {
+    return Set.copyOf(countedAtMs.keySet());
   }
 
   /** Call it at each heartbeat. A node that is out of touch lets its instances look for another. */

@@ -473,6 +473,11 @@ public final class Service {
         isAbandoned, () -> Optional.ofNullable(context.room().spool.find(nonce)), then, onRefusal);
   }
 
+  /** Those whose confirmations a tool is counting. */
+  public Set<Hash> buildsBeingRevoked() {
+    return confirmations.counted();
+  }
+
   /** Whoever reads a {@link Stretch} waits for the disk. */
   public Waits diskWaits() {
     return context.room().spool.waits;

@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -47,6 +48,7 @@ class DoorTest {
   private final List<Socket> sockets = new ArrayList<>();
   private final int port = LocalCluster.freePorts(1);
   private final Sealer sealer = new Sealer(FleetKey.generate());
+  private volatile Set<Hash> revoking = Set.of();
   private Door door;
 
   @BeforeEach
@@ -58,7 +60,7 @@ class DoorTest {
             new Admission(1_000, open, NOPLogger.NOP_LOGGER),
             clients,
             peers.next(),
-            new Urgency(sealer),
+            new Urgency(sealer, () -> revoking),
             (socket, place, first) -> admitted.add(new String(first, ISO_8859_1)),
             bugs::add);
     for (int i = 0; i < Door.PER_ROUND; i++) {
@@ -114,6 +116,19 @@ class DoorTest {
       socket.getOutputStream().write(text.charAt(text.length() - 1));
       assertThat(next()).isEqualTo(text);
     }
+    assertThat(admitted).isEmpty();
+  }
+
+  @Test
+  void waitingPoll_itsBuildIsBeingRevoked_passesTheOthers() throws Exception {
+    Hash bad = Hash.of(new byte[1]);
+    String ofBad = sealed(new Request.Follow(bad, "", new Cursor(0, new byte[1]), 0));
+    call(ofBad);
+    call(sealed(new Request.Follow(Hash.of(new byte[2]), "", new Cursor(0, new byte[1]), 0)));
+    awaitTheirReading();
+    revoking = Set.of(bad);
+
+    assertThat(next()).isEqualTo(ofBad);
     assertThat(admitted).isEmpty();
   }
 
