@@ -1,5 +1,6 @@
 package fleetwarm.node.http;
 
+import static fleetwarm.node.http.Urgency.FIRST_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import fleetwarm.protocol.Hash;
@@ -40,9 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A peer goes to the peers' loop at once. A client's loop takes only a few new connections in
  * each of its rounds, so those that it has come first. The rest wait here, unanswered, since
  * silence is what slows a client that heeds no delay. One that hangs up costs nothing more. Urgent
- * callers have a line of their own. Of the patient ones the newest goes first: it has yet to ask
- * another node, and the oldest is about to give up. Few of them go in while the kernel's queue is
- * long, since a peer may stand in it.
+ * callers have a line of their own, and so have starts. Of the patient ones the newest goes first:
+ * it has yet to ask another node, and the oldest is about to give up. Few of them go in while the
+ * kernel's queue is long, since a peer may stand in it.
  */
 public final class Door implements AutoCloseable {
   /** What an event loop does with a connection. */
@@ -54,13 +55,13 @@ public final class Door implements AutoCloseable {
   /** The patient callers that a loop takes in one round. With 64, a storm has kept itself up. */
   static final int PER_ROUND = 16;
 
-  private static final int URGENT_PER_ROUND = 64;
+  /** The same for starts, and for urgent callers. */
+  static final int STARTS_PER_ROUND = 64;
 
   /** A herd connects at once; the kernel caps this at {@code net.core.somaxconn}. */
   private static final int BACKLOG = 8_192;
 
   private static final int ACCEPTS = 32;
-  private static final int FIRST_BYTES = 1_024;
   private static final long SILENCE_NS = 10_000_000_000L;
 
   /** No client waits so long. One that was closed sooner would only call again. */
@@ -70,7 +71,16 @@ public final class Door implements AutoCloseable {
 
   private static final Comparator<Caller> BY_AGE = Comparator.comparingLong(each -> each.number);
 
-  private record Loop(EventLoop events, Semaphore urgentRoom, Semaphore patientRoom) {}
+  private record Loop(
+      EventLoop events, Semaphore urgentRoom, Semaphore startRoom, Semaphore patientRoom) {
+    Loop(EventLoop events) {
+      this(
+          events,
+          new Semaphore(STARTS_PER_ROUND),
+          new Semaphore(STARTS_PER_ROUND),
+          new Semaphore(PER_ROUND));
+    }
+  }
 
   private final ServerSocketChannel listener;
   private final Selector selector;
@@ -87,6 +97,7 @@ public final class Door implements AutoCloseable {
   // The oldest first. Each caller is in one of them.
   private final NavigableSet<Caller> silent = new TreeSet<>(BY_AGE);
   private final NavigableSet<Caller> urgent = new TreeSet<>(BY_AGE);
+  private final NavigableSet<Caller> starts = new TreeSet<>(BY_AGE);
   private final NavigableSet<Caller> patient = new TreeSet<>(BY_AGE);
 
   private long lookedNs = System.nanoTime();
@@ -109,11 +120,7 @@ public final class Door implements AutoCloseable {
     this.urgency = urgency;
     this.host = host;
     this.onBug = onBug;
-    clientLoops.forEach(
-        loop ->
-            loops.add(
-                new Loop(
-                    (EventLoop) loop, new Semaphore(URGENT_PER_ROUND), new Semaphore(PER_ROUND))));
+    clientLoops.forEach(loop -> loops.add(new Loop((EventLoop) loop)));
     listener = bind(address);
     selector = Selector.open();
     accepting = listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
@@ -145,7 +152,7 @@ public final class Door implements AutoCloseable {
           onBug.accept(e);
         }
       }
-      Stream.of(silent, urgent, patient).forEach(line -> closeOlder(line, -1));
+      Stream.of(silent, urgent, starts, patient).forEach(line -> closeOlder(line, -1));
     } catch (IOException e) {
       onBug.accept(e);
     }
@@ -153,10 +160,11 @@ public final class Door implements AutoCloseable {
 
   private void takeTurn() throws IOException {
     accepting.interestOps(admission.isMakingRoom() ? 0 : SelectionKey.OP_ACCEPT);
-    boolean isEmpty = silent.isEmpty() && urgent.isEmpty() && patient.isEmpty();
+    boolean isEmpty = silent.isEmpty() && !isAnyWaiting();
     selector.select(this::hear, isEmpty ? 0 : LOOK_MS);
     closeOlder(silent, SILENCE_NS);
     closeOlder(urgent, LINE_NS);
+    closeOlder(starts, LINE_NS);
     closeOlder(patient, LINE_NS);
     hastenTheRevoked();
     boolean isBehind = acceptSome();
@@ -179,7 +187,7 @@ public final class Door implements AutoCloseable {
       Set<Hash> builds = urgency.revoking().get();
       if (!builds.isEmpty()) {
         patient.removeIf(
-            each -> each.followed != null && builds.contains(each.followed) && urgent.add(each));
+            each -> each.followed != null && builds.contains(each.followed) && starts.add(each));
       }
     }
   }
@@ -214,8 +222,13 @@ public final class Door implements AutoCloseable {
   private void letIn(int mostPatient) {
     needsRoom = true; // Before the look at the loops, or their word could be lost.
     letIn(urgent, Loop::urgentRoom, Integer.MAX_VALUE);
+    letIn(starts, Loop::startRoom, Integer.MAX_VALUE);
     letIn(patient.descendingSet(), Loop::patientRoom, mostPatient);
-    needsRoom = !urgent.isEmpty() || !patient.isEmpty();
+    needsRoom = isAnyWaiting();
+  }
+
+  private boolean isAnyWaiting() {
+    return !urgent.isEmpty() || !starts.isEmpty() || !patient.isEmpty();
   }
 
   private void letIn(NavigableSet<Caller> line, Function<Loop, Semaphore> roomOf, int most) {
@@ -301,12 +314,12 @@ public final class Door implements AutoCloseable {
       if (key != null && first.length == FIRST_BYTES) {
         key.interestOps(0);
       }
-      if (first.length > before && !urgent.contains(this)) {
+      if (first.length > before && (before == 0 || patient.contains(this))) {
         joinLine();
       }
     }
 
-    /** No poll is long. Its next bytes may still show that a patient caller is urgent. */
+    /** Its next bytes may still show that a patient caller is urgent. */
     private void joinLine() {
       silent.remove(this);
       if (new String(first, ISO_8859_1).startsWith("POST " + PeerFrames.PATH)) {
@@ -315,9 +328,9 @@ public final class Door implements AutoCloseable {
       }
       Urgency.Verdict verdict = urgency.of(first);
       followed = verdict.followed();
-      if (first.length == FIRST_BYTES || verdict.isUrgent()) {
+      if (verdict.kind() != Urgency.Kind.PATIENT) {
         patient.remove(this);
-        urgent.add(this);
+        (verdict.kind() == Urgency.Kind.START ? starts : urgent).add(this);
       } else if (patient.add(this)) {
         read(); // If it has given up in the kernel's queue, that shows behind its request.
       }
@@ -361,6 +374,7 @@ public final class Door implements AutoCloseable {
       isWaiting = false;
       silent.remove(this);
       urgent.remove(this);
+      starts.remove(this);
       patient.remove(this);
       if (key != null) {
         key.cancel();

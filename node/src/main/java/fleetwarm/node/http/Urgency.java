@@ -23,31 +23,42 @@ import org.jspecify.annotations.Nullable;
 record Urgency(Sealer sealer, Supplier<Set<Hash>> revoking) {
   private static final String END_OF_HEAD = "\r\n\r\n";
 
-  /** {@code followed} is the build of a poll. */
-  record Verdict(boolean isUrgent, @Nullable Hash followed) {
-    static final Verdict URGENT = new Verdict(true, null);
-    static final Verdict PATIENT = new Verdict(false, null);
+  /** Of a longer request the door reads no more. */
+  static final int FIRST_BYTES = 1_024;
+
+  enum Kind {
+    /** Probes, publishes, fetches and commands, which no fleet sends all at once. */
+    URGENT,
+    /** Starts, and long requests that are not marked, such as the publishes of 160ad050. */
+    START,
+    PATIENT
   }
 
-  /** A proxy may drop the header, and 160ad050 sends none. To open a poll costs little. */
+  /** {@code followed} is the build of a poll. */
+  record Verdict(Kind kind, @Nullable Hash followed) {}
+
+  /** A proxy may drop the header, and 160ad050 sends none. To open a short request costs little. */
   Verdict of(byte[] first) {
     String start = new String(first, ISO_8859_1);
-    if (!start.startsWith("POST " + Request.PATH) || start.contains(Limits.URGENT)) {
-      return Verdict.URGENT;
+    if (!start.startsWith("POST " + Request.PATH)) {
+      return new Verdict(Kind.URGENT, null);
     }
     int end = start.indexOf(END_OF_HEAD);
-    return end < 0
-        ? Verdict.PATIENT
-        : open(Arrays.copyOfRange(first, end + END_OF_HEAD.length(), first.length));
+    Request request =
+        end < 0 ? null : open(Arrays.copyOfRange(first, end + END_OF_HEAD.length(), first.length));
+    if (request instanceof Request.Follow poll) {
+      return new Verdict(Priority.isUrgent(poll) ? Kind.START : Kind.PATIENT, poll.fingerprint());
+    } else if (start.contains(Limits.URGENT) || (request != null && Priority.isUrgent(request))) {
+      return new Verdict(Kind.URGENT, null);
+    }
+    return new Verdict(first.length == FIRST_BYTES ? Kind.START : Kind.PATIENT, null);
   }
 
-  private Verdict open(byte[] body) {
+  private @Nullable Request open(byte[] body) {
     try {
-      Request request = new Incoming(sealer, body).request();
-      Hash followed = request instanceof Request.Follow poll ? poll.fingerprint() : null;
-      return new Verdict(Priority.isUrgent(request), followed);
+      return new Incoming(sealer, body).request();
     } catch (SealException | MalformedException notWholeOrNoRequest) {
-      return Verdict.PATIENT;
+      return null;
     }
   }
 }

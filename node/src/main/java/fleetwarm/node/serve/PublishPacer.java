@@ -1,10 +1,13 @@
 package fleetwarm.node.serve;
 
+import static java.util.Comparator.comparingLong;
+
 import fleetwarm.node.replica.FeedLag;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,7 +17,10 @@ import java.util.function.LongSupplier;
  * <p>It is a bucket of bytes, which all growth of the store drains. Pulls count too, or the rates
  * of all nodes would add up. The rate falls quickly while any node's feeds are late, and grows
  * slowly while they are not and publishes wait. It never falls below a floor, and a node that a low
- * rate does not help soon slows only itself. Any thread may call it.
+ * rate does not help soon slows only itself.
+ *
+ * <p>Half of the bytes go to the oldest publishes, and half to the smallest. So a quiet seeder does
+ * not wait behind the queues of busy ones, and those get on too. Any thread may call it.
  */
 final class PublishPacer {
   /** About half of what one thread writes of a feed of machine code. */
@@ -49,11 +55,18 @@ final class PublishPacer {
   /** A rate that goes unused is no longer known to be safe. */
   private static final double DECAY_PER_BEAT = 0.99;
 
-  private record Waiting(long bytes, long sinceMs, Runnable admit, Runnable refuse) {}
+  private record Waiting(long bytes, long sinceMs, long number, Runnable admit, Runnable refuse) {}
 
   private final FeedLag lag;
   private final LongSupplier clockMs;
-  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final NavigableSet<Waiting> waiting = new TreeSet<>(comparingLong(Waiting::number));
+  private final NavigableSet<Waiting> bySize =
+      new TreeSet<>(comparingLong(Waiting::bytes).thenComparingLong(Waiting::number));
+  private final AtomicLong numbers = new AtomicLong();
+
+  /** How many more bytes have gone to the oldest than to the smallest. */
+  private long leadOfTheOldest;
+
   private double bytesPerS = USUAL_BYTES_PER_S;
   private double creditBytes = BURST_S * USUAL_BYTES_PER_S;
   private long filledAtMs;
@@ -79,7 +92,10 @@ final class PublishPacer {
    * bytes, and {@link #answered}.
    */
   void submit(long bytes, long uploadMs, Runnable admit, Runnable refuse) {
-    enqueue(new Waiting(bytes, clockMs.getAsLong(), admit, refuse), uploadMs).run();
+    enqueue(
+            new Waiting(bytes, clockMs.getAsLong(), numbers.incrementAndGet(), admit, refuse),
+            uploadMs)
+        .run();
   }
 
   private synchronized Runnable enqueue(Waiting publish, long uploadMs) {
@@ -88,12 +104,11 @@ final class PublishPacer {
     } else if (publish.bytes <= SMALL_BYTES && smallLeft > 0) {
       smallLeft--;
       return admit(publish);
-    } else if (waitingBytes + publish.bytes > MOST_WAITING_BYTES) {
-      return publish.refuse;
     }
     waitingBytes += publish.bytes;
     waiting.add(publish);
-    return this::admitDue;
+    bySize.add(publish);
+    return waitingBytes > MOST_WAITING_BYTES ? take(bySize.last()).refuse : this::admitDue;
   }
 
   /** Takes the store's size, and the bytes of an admitted publish if it has just dealt with one. */
@@ -127,7 +142,7 @@ final class PublishPacer {
   private synchronized void adjust() {
     smallLeft = SMALL_PER_BEAT;
     if (!waiting.isEmpty()) {
-      lag.noteHeldPublish(waiting.element().sinceMs);
+      lag.noteHeldPublish(waiting.first().sinceMs);
     }
     if (bytesPerS >= USUAL_BYTES_PER_S) {
       usualAtMs = clockMs.getAsLong();
@@ -168,7 +183,7 @@ final class PublishPacer {
     synchronized (this) {
       fill();
       while (!waiting.isEmpty() && (creditBytes > promisedBytes || isAlone())) {
-        due.add(admit(takeFirst()));
+        due.add(admit(takeNext()));
       }
     }
     due.forEach(Runnable::run);
@@ -176,16 +191,24 @@ final class PublishPacer {
 
   private synchronized List<Runnable> takeOverdue() {
     List<Runnable> overdue = new ArrayList<>();
-    while (!waiting.isEmpty()
-        && clockMs.getAsLong() - waiting.element().sinceMs >= LONGEST_WAIT_MS) {
-      overdue.add(takeFirst().refuse);
+    while (!waiting.isEmpty() && clockMs.getAsLong() - waiting.first().sinceMs >= LONGEST_WAIT_MS) {
+      overdue.add(take(waiting.first()).refuse);
     }
     return overdue;
   }
 
-  private Waiting takeFirst() {
-    waitingBytes -= waiting.element().bytes;
-    return waiting.remove();
+  private Waiting takeNext() {
+    boolean isSmallestsTurn = leadOfTheOldest >= bySize.first().bytes;
+    Waiting next = take(isSmallestsTurn ? bySize.first() : waiting.first());
+    leadOfTheOldest += isSmallestsTurn ? -next.bytes : next.bytes;
+    return next;
+  }
+
+  private Waiting take(Waiting publish) {
+    waitingBytes -= publish.bytes;
+    waiting.remove(publish);
+    bySize.remove(publish);
+    return publish;
   }
 
   /** A lone publisher, such as one that exits, waits only while feeds are late. */

@@ -132,6 +132,20 @@ class DoorTest {
     assertThat(admitted).isEmpty();
   }
 
+  @Test
+  void probe_behindAHerdOfStarts_passesIt() throws Exception {
+    String start = sealed(new Request.Follow(Hash.of(new byte[1]), "", Cursor.START, 0));
+    for (int i = 0; i < Door.STARTS_PER_ROUND; i++) {
+      call(start);
+      assertThat(next()).isEqualTo(start);
+    }
+    call(start);
+    awaitTheirReading();
+    call("GET /live");
+
+    assertThat(next()).isEqualTo("GET /live");
+  }
+
   private String sealed(Request request) {
     byte[] body = new Outgoing(sealer, 0, request).body();
     return Wire.head(Request.PATH, body.length) + new String(body, ISO_8859_1);

@@ -71,6 +71,21 @@ class PublishPacerTest {
   }
 
   @Test
+  void submit_aQuietSeederBesideBusyOnes_isNeverRefusedAndStarvesNone() {
+    for (int round = 0; round < 20; round++) {
+      submitParcels(30);
+      submit("quiet", 50 << 10);
+      for (int i = 0; i < 10; i++) {
+        lag.noteWait(nowMs - 1_000);
+        beat();
+      }
+    }
+
+    assertThat(refused).doesNotContain("quiet");
+    assertThat(admitted).filteredOn("parcel"::equals).hasSizeGreaterThan(30);
+  }
+
+  @Test
   void submit_crowdOnThinLinks_refusesNone() {
     uploadMs = 7_000;
     submitParcels(40);
