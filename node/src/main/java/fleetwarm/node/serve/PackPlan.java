@@ -4,14 +4,20 @@ import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Listing;
 import fleetwarm.node.store.Shelf;
 import fleetwarm.protocol.Hash;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Function;
 
 /**
  * What a pack holds: every routine's best variant, hottest routine first, then every routine's
  * second best, and so on. Nodes that hold the same entries and reports plan alike.
+ *
+ * <p>No two nodes plan with the same reports, and a download can go on at another node only as far
+ * as their packs agree. So while reports would change the first variant of few routines, they only
+ * decide which others follow.
  *
  * @param hasEveryRoutine if not, there were more than a plan has places, and the pack must go on
  *     with all that the build has
@@ -26,12 +32,57 @@ record PackPlan(
     }
   }
 
+  private static final int ROUTINES_PER_MOVE = 50;
+  private static final int MOST_VARIANTS = 4;
+
   private static final Comparator<Place> ORDER =
       Comparator.comparingInt(Place::choice)
           .thenComparing(Comparator.comparingLong(Place::hotness).reversed())
           .thenComparing(Place::name);
 
   static PackPlan of(Shelf shelf, BuildId build, Ranking ranking, int maxPlaces) {
+    Ranking common = ranking.withoutReports();
+    long[] routines = {0};
+    long[] moved = {0};
+    PackPlan plan =
+        of(
+            shelf,
+            build,
+            ranking,
+            maxPlaces,
+            routine -> {
+              List<Hash> chosen = namesOf(ranking.choose(routine));
+              Hash usual = common.rank(routine).get(0).first().name();
+              routines[0]++;
+              moved[0] += usual.equals(chosen.get(0)) ? 0 : 1;
+              return ledBy(usual, chosen);
+            });
+    return moved[0] * ROUTINES_PER_MOVE <= routines[0]
+        ? plan
+        : of(shelf, build, ranking, maxPlaces, routine -> namesOf(ranking.choose(routine)));
+  }
+
+  /** The last place stays the newest variant's. */
+  private static List<Hash> ledBy(Hash first, List<Hash> chosen) {
+    List<Hash> all = new ArrayList<>(chosen);
+    all.remove(first);
+    if (all.size() == MOST_VARIANTS) {
+      all.remove(MOST_VARIANTS - 2);
+    }
+    all.add(0, first);
+    return all;
+  }
+
+  private static List<Hash> namesOf(List<Ranking.Variant> variants) {
+    return variants.stream().map(variant -> variant.first().name()).toList();
+  }
+
+  private static PackPlan of(
+      Shelf shelf,
+      BuildId build,
+      Ranking ranking,
+      int maxPlaces,
+      Function<List<Listing>, List<Hash>> choiceOf) {
     Queue<Place> lastFirst = new PriorityQueue<>(ORDER.reversed());
     long[] routines = {0};
     long[] entries = {0};
@@ -41,9 +92,9 @@ record PackPlan(
           routines[0]++;
           entries[0] += routine.size();
           long hotness = hotness(routine, ranking);
-          List<Ranking.Variant> chosen = ranking.choose(routine);
+          List<Hash> chosen = choiceOf.apply(routine);
           for (int choice = 0; choice < chosen.size(); choice++) {
-            lastFirst.add(new Place(choice, hotness, chosen.get(choice).first().name()));
+            lastFirst.add(new Place(choice, hotness, chosen.get(choice)));
             if (lastFirst.size() > maxPlaces) {
               lastFirst.remove();
             }

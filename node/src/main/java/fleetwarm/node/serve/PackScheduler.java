@@ -31,6 +31,9 @@ final class PackScheduler {
   /** A large pack is soon stale again while its build grows, and new entries reach it anyway. */
   private static final long PAUSE_WHILE_SEEDED_MS = 60_000;
 
+  /** Once a build has gained nothing for so long, every node has a pack of the same entries. */
+  private static final long SETTLED_MS = 120_000;
+
   /** To send so many packs uncompressed takes less time than to compress one. */
   private static final int FEW_BOOTS = 4;
 
@@ -174,12 +177,15 @@ final class PackScheduler {
     boolean isSoonStocked =
         build.bytes() - servedBytes > context.room().budgets.sliceBytes()
             && context.nowMs() - grewAtMs >= PackStocker.QUIET_MS / 2;
+    long settledAtMs = grewAtMs + SETTLED_MS;
+    boolean hasSettled =
+        build.bytes() > servedBytes && lastAtMs < settledAtMs && context.nowMs() >= settledAtMs;
     long gained = entriesSeen - last.entries();
     int pause =
         hasChangedMuch(entriesSeen) || isSoonStocked
             ? PAUSE_IF_MUCH_CHANGED
             : PAUSE_IF_LITTLE_CHANGED << doublings;
-    return (gained > 0 || wasHurried || reports.version() != last.reports())
+    return (gained > 0 || hasSettled || wasHurried || reports.version() != last.reports())
         && context.nowMs() - lastAtMs >= Math.min(pause * lastCostMs, longestPauseMs());
   }
 
@@ -227,6 +233,7 @@ final class PackScheduler {
     if (sample != null
         && context.room().isLarge(build)
         && gainedBytes <= Math.min(context.room().budgets.sliceBytes(), servedBytes / 16)
+        && (gainedBytes == 0 || context.nowMs() - grewAtMs < SETTLED_MS)
         && context.nowMs() - servedAtMs < PackStocker.REPLAN_MS) {
       return plan -> sample.willDoFor(plan.sample());
     }

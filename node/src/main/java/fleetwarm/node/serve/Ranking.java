@@ -75,6 +75,11 @@ final class Ranking {
     this.tallies = tallies;
   }
 
+  /** The ranking that every node has before any report. */
+  Ranking withoutReports() {
+    return new Ranking(cohort, new Tallies(null), reseedArrival);
+  }
+
   /** All variants of a routine, the best first. */
   List<Variant> rank(List<Listing> routine) {
     Map<Long, List<Listing>> byVariant = new LinkedHashMap<>();

@@ -38,7 +38,8 @@ class RolloutWorkTest {
     for (int i = 0; i < 2 * ROUTINES; i++) {
       Chunk code = Chunk.of(("code " + i).getBytes(UTF_8));
       chunks.add(code);
-      entries.add(Entry.of(new Label(BUILD, "r" + i / 2, "a", 1, 1), code.hash(), List.of()));
+      entries.add(
+          Entry.of(new Label(BUILD, "r" + i / 2, "a", i < 2 ? 2 : 1, 1), code.hash(), List.of()));
     }
     tellAll(new Request.Publish(BUILD, 0, entries, chunks));
     cluster.runFor(30_000);
@@ -50,16 +51,32 @@ class RolloutWorkTest {
   }
 
   @Test
-  void reports_moveFewVariants_leaveThePackForAnHour() {
-    Map<String, Long> before = firstVariants();
-    reject(before, 2);
-    assertThat(firstVariants()).isEqualTo(before);
+  void reports_moveFewVariants_leaveThePack() {
+    List<String> stored = files();
+    reject(firstVariants(), 2);
+    assertThat(files()).isNotEmpty().isEqualTo(stored);
+  }
 
-    cluster.runFor(1_800_000);
-    reject(before, 2);
-    cluster.runFor(1_800_000);
-    reject(before, 2);
-    assertThat(firstVariants()).doesNotContainEntry("r0", before.get("r0"));
+  @Test
+  void download_movesToANodeThatPlannedWithOtherReports_goesOnWhereItStopped() {
+    List<Request.Outcome> outcomes = List.of(new Request.Outcome(firstVariants().get("r0"), false));
+    cluster.serviceOf(node).service.handle(new Request.Report(BUILD, "a", outcomes), ignored());
+    cluster.runFor(10_000);
+    Chunk code = Chunk.of(new byte[1]);
+    Entry late = Entry.of(new Label(BUILD, "late", "a", 2, 1), code.hash(), List.of());
+    tellAll(new Request.Publish(BUILD, 0, List.of(late), List.of(code)));
+    cluster.runFor(150_000);
+
+    SimReader reader = new SimReader(cluster, node);
+    reader.segmentsLeft = 6;
+    cluster.runUntil(() -> reader.segmentsLeft < 0);
+    assertThat(reader.firstVariants).containsKeys("late", "r0");
+    reader.node = cluster.nodes.get(1);
+    reader.resume();
+    cluster.runUntil(() -> reader.hasWholePack);
+
+    assertThat(reader.firstVariants).hasSize(ROUTINES + 1);
+    assertThat(reader.repeats).isZero();
   }
 
   @Test
@@ -103,16 +120,15 @@ class RolloutWorkTest {
   }
 
   private void tellAll(Request request) {
-    for (SimService each : cluster.services()) {
-      each.service.handle(
-          request,
-          new SimReply(
-              (answer, stretch) -> {
-                if (stretch != null) {
-                  stretch.release().run();
-                }
-              }));
-    }
+    cluster.services().forEach(each -> each.service.handle(request, ignored()));
+  }
+
+  private static SimReply ignored() {
+    return new SimReply((answer, none) -> {});
+  }
+
+  private List<String> files() {
+    return List.of(SimService.folderOf(cluster.folder, node).resolve("packs").toFile().list());
   }
 
   private Map<String, Long> firstVariants() {

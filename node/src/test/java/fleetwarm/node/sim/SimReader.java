@@ -14,10 +14,11 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** A follower with a perfect link, which stays at one node and notes when each routine came. */
+/** A follower with a perfect link, which notes when each routine came. */
 final class SimReader {
   final Map<String, Long> arrivedAtMs = new HashMap<>();
   boolean hasWholePack;
+  SimNode node;
 
   /** Of each routine, the one that an instance would keep. */
   final Map<String, Long> firstVariants = new HashMap<>();
@@ -29,7 +30,6 @@ final class SimReader {
   int segmentsLeft = Integer.MAX_VALUE;
 
   private final SimCluster cluster;
-  private final SimNode node;
   private final SegmentOpener opener;
   private final SegmentReader reader = new SegmentReader(BUILD);
   private final Set<Long> variants = new HashSet<>();
