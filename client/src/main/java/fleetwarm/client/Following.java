@@ -38,6 +38,8 @@ public final class Following {
   /** In debt it also sits out one lost heartbeat, which the promised 2 s have room for. */
   private static final int POLL_SLACK_IN_DEBT_MS = 700;
 
+  private static final int SHORTEST_LONG_POLL_MS = 2_000;
+
   /** The shortest time between polls that bring nothing. */
   private static final int EMPTY_POLL_MS = 50;
 
@@ -84,6 +86,9 @@ public final class Following {
   private boolean justBooted;
   private boolean hasCaughtUp;
   private boolean movedForSpeed;
+
+  /** Whether it has had nothing but long polls since one of a random length. */
+  private boolean isOutOfStep;
 
   /** Whether this request goes on at the node whose last answer broke. */
   private boolean resumes;
@@ -144,15 +149,28 @@ public final class Following {
         new Race(nodes, order, budget, request(0), Answer.Segments.class, deadlineNs, random);
     download = new Download(race, pace);
     hasMadeHeadway = false;
+    boolean wasOutOfStep = isOutOfStep;
+    isOutOfStep = false;
     if (goesBack || resumes || advice != null) {
       race.favourTheFirst();
     } else if (isConnected) {
       // A pack may be partial, or have taken long, so the poll after one is not a long poll.
-      int waitMs = justBooted ? 0 : Heartbeat.waitMsAfter(emptyAnswers);
+      int waitMs = justBooted ? 0 : nextWaitMs(wasOutOfStep);
       int slackMs = budget.isInDebt(nowNs) ? POLL_SLACK_IN_DEBT_MS : POLL_SLACK_MS;
       int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + slackMs;
       race.beginWithPoll(request(waitMs), silenceMs, nowNs);
     }
+  }
+
+  /**
+   * A crowd that has started or moved together would otherwise renew its polls together for good.
+   */
+  private int nextWaitMs(boolean wasOutOfStep) {
+    int waitMs = Heartbeat.waitMsAfter(emptyAnswers);
+    isOutOfStep = waitMs == Heartbeat.LONGEST_WAIT_MS;
+    return isOutOfStep && !wasOutOfStep
+        ? waitMs - random.nextInt(waitMs - SHORTEST_LONG_POLL_MS)
+        : waitMs;
   }
 
   /** Takes what has come, and returns when it needs its next step at the latest. */
@@ -226,6 +244,7 @@ public final class Following {
       patience.took((nowNs - askedNs - present.race.heldNs()) / MS);
       meters.requests.addAndGet(present.race.asked);
       isUnanswered = !present.hasBegun();
+      isOutOfStep &= present.race.asked == 1;
       budget.spend(isUnanswered ? 0 : present.race.hedgesOfAPoll(), nowNs);
       // A long poll's wait says nothing of the nodes' load.
       present.answerNs = isConnected ? 0 : present.answerNs;

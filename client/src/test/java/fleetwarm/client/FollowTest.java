@@ -74,7 +74,7 @@ class FollowTest extends Fixture {
 
   private static boolean hasHadALongPoll(FakeNode node) {
     return node.requests(Request.Follow.class).stream()
-        .anyMatch(follow -> follow.waitMs() == Heartbeat.LONGEST_WAIT_MS);
+        .anyMatch(follow -> Heartbeat.mostFor(follow) > 0);
   }
 
   @Test

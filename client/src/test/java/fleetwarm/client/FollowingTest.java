@@ -7,6 +7,7 @@ import fleetwarm.client.ModelCache.Health;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Heartbeat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -306,6 +307,21 @@ class FollowingTest {
     cache.runFor(200_000);
 
     assertThat(cache.requests).hasSizeLessThan(20).allMatch(asked -> asked.node() == 0);
+  }
+
+  @Test
+  void idle_aCrowdThatStartedTogether_renewsItsPollsAtDifferentTimes() {
+    List<Long> seconds =
+        LongStream.range(0, 40)
+            .mapToObj(
+                seed -> {
+                  cache = new ModelCache(1, 7_919 * seed);
+                  cache.runFor(60_000);
+                  return cache.requests.get(cache.requests.size() - 1).atMs() / 1_000;
+                })
+            .toList();
+
+    assertThat(Set.copyOf(seconds)).hasSizeGreaterThan(10);
   }
 
   @Test

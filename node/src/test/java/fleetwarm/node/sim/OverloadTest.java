@@ -45,6 +45,18 @@ class OverloadTest {
     assertThat(isCalmForTenSeconds()).isTrue();
   }
 
+  /** All followers then renew their polls at once, every 20 s, unless they get out of step. */
+  @Test
+  void pause_ofAllNodesAtSeventyPercent_bringsNoRelapse() {
+    follow(FOLLOWERS * 4 / 3, /* hasDoor= */ true, 0.65, 0.75);
+    pause(3);
+    cluster.runFor(30_000);
+
+    for (int stretch = 0; stretch < 9; stretch++) {
+      assertThat(isCalmForTenSeconds()).isTrue();
+    }
+  }
+
   /** It shows that the simulation can see a storm. */
   @Test
   void pause_ofNodesThatServeAllInOneQueue_leavesAStormBehind() {
@@ -56,8 +68,12 @@ class OverloadTest {
   }
 
   private void follow(boolean hasDoor) {
+    follow(FOLLOWERS, hasDoor, 0.5, 0.7);
+  }
+
+  private void follow(int count, boolean hasDoor, double leastBusy, double mostBusy) {
     cluster.nodes.forEach(node -> processors.put(node, new SimProcessor(node, hasDoor)));
-    for (int i = 0; i < FOLLOWERS; i++) {
+    for (int i = 0; i < count; i++) {
       List<SimNode> order = new ArrayList<>(cluster.nodes);
       Collections.rotate(order, i);
       Collections.swap(order, 1, 1 + i / order.size() % 2);
@@ -67,7 +83,8 @@ class OverloadTest {
     cluster.runFor(30_000);
     long before = busyMs();
     assertThat(isCalmForTenSeconds()).isTrue();
-    assertThat((busyMs() - before) / 10_000.0 / cluster.nodes.size()).isBetween(0.5, 0.7);
+    assertThat((busyMs() - before) / 10_000.0 / cluster.nodes.size())
+        .isBetween(leastBusy, mostBusy);
   }
 
   private void pause(int count) {
@@ -89,7 +106,7 @@ class OverloadTest {
     int made = connections() - before;
     System.out.printf(
         "simulated: %d connections, and at worst %d ms of silence%n", made, longestMs);
-    return longestMs < PROMISED_MS && made < FOLLOWERS / 2;
+    return longestMs < PROMISED_MS && made < followers.size() / 2;
   }
 
   private int connections() {
