@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from rig import CORES, Fleet, Nodes, broken, end, pool, watch
+from rig import CORES, NEWS, Fleet, Nodes, broken, end, pool, watch
 
 if len(CORES) < 3:
     broken("it needs three cores")
@@ -91,6 +91,15 @@ def revoke_both(nodes, probe):
     return [revoke(nodes, probe, build, by) for build, by in zip(REVOKED, ("fingerprint", "name"))]
 
 
+def crowd_behind(fleet, probe):
+    """How many followers of one build get its news late, 30 s after the overload."""
+    time.sleep(20)
+    saved = probe("fill", 0, 1, NEWS, 1, 500, 1)["at"]
+    news = fleet("arrivals", 0, 1, NEWS, saved, 20)
+    print("the crowd's news:", news)
+    return news["times"]["late"] + news["missing"] + news["wrong"]
+
+
 def run(load):
     print(f"== {load.__name__}")
     nodes = Nodes([NODES_CORES] * COUNT, limited=True)
@@ -125,6 +134,7 @@ def run(load):
     fleets.pop().close()
     fleets.pop().close()
     calm_s = next((s for s in range(0, 40, 10) if is_calm(stretch("back", nodes, fleets, probe, 10)[0])), None)
+    behind = crowd_behind(fleets[0], probe) if load is followers else 0
     dead = nodes.states().count("D")
     print(f"expected: no node dies, saves, fetches and starts take under {STALL_S} s, revoke works, calm within 30 s")
     print(
@@ -135,7 +145,9 @@ def run(load):
         fleet.close()
     nodes.kill(*range(COUNT))
     stalled = max(worst[what] for what in ("save", "fetch", "start")) > STALL_S
-    return not dead and not stalled and not any(status for status, _, _ in revokes) and calm_s is not None
+    return (
+        not dead and not behind and not stalled and not any(status for status, _, _ in revokes) and calm_s is not None
+    )
 
 
 wanted = os.environ.get("LOADS", "followers herds publishers builds").split()
