@@ -54,8 +54,10 @@ final class Privacy {
   /** The arrays of handles and call sites have an element for each parameter, mode or label. */
   private static final int MOST_ELEMENTS = 256;
 
-  /** An object is searched so deep for a handle. */
+  /** An object is searched so deep for a handle, through arrays that are so short. */
   private static final int MOST_HOLDERS = 6;
+
+  private static final int FEW_ELEMENTS = 16;
 
   private static final String JOINER = "java.lang.StringConcatHelper$StringConcatBase";
 
@@ -114,7 +116,9 @@ final class Privacy {
     if (value instanceof VmField.Bits || value instanceof Class || value instanceof String) {
       return false;
     } else if (type.isArray()) {
-      return field.isStable() && !type.getComponentType().isPrimitive();
+      return field.isStable()
+          && value instanceof Object[] all
+          && anyMayLeadToMeans(all, field, depth);
     } else if (isHandle(value) || Statics.isMeans(value)) {
       return true;
     }
@@ -130,6 +134,15 @@ final class Privacy {
       }
     }
     return false;
+  }
+
+  private boolean anyMayLeadToMeans(Object[] elements, VmField field, int depth) {
+    boolean may = depth == 0 || elements.length > FEW_ELEMENTS;
+    for (int i = 0; !may && i < elements.length; i++) {
+      Object next = elements[i];
+      may = next != null && mayLeadToMeans(next, field, depth - 1);
+    }
+    return may;
   }
 
   private static boolean isOfTheJdksCore(Class<?> type) {

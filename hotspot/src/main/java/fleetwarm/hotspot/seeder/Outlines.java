@@ -113,8 +113,16 @@ final class Outlines {
       }
     }
     if (left > 0) {
-      callees.add(new Call(left == all ? call.linkedMethod() : 0, left, all));
+      callees.add(new Call(left == all ? boundMethod(call) : 0, left, all));
     }
+  }
+
+  /** JDK 21 links the call of a final method in another way than a static one. */
+  private long boundMethod(VmSite call) {
+    Class<?> named = call.linkedMethod() == 0 ? call.resolvedClass() : null;
+    return named != null && !named.isPrimitive() && VmClass.isLinked(named)
+        ? select(named, call)
+        : call.linkedMethod();
   }
 
   /** Its address, which is only good for comparing. */
