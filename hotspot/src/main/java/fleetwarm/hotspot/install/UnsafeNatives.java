@@ -14,11 +14,13 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.FieldMarks;
 import fleetwarm.hotspot.vm.Loaders;
 import fleetwarm.hotspot.vm.Redefined;
-import fleetwarm.hotspot.vm.Roots;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
+import fleetwarm.hotspot.vm.VmEncodings;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Modifier;
 
 /**
@@ -30,6 +32,10 @@ final class UnsafeNatives {
   private static final long RESOLVE = Libjvm.symbol(Unexported.JNI_HANDLES_RESOLVE_EXTERNAL_GUARD);
   private static final Word FIRST_STATIC =
       Word.of(Raw.i4(Libjvm.symbol(Unexported.INSTANCE_MIRROR_KLASS_OFFSET_OF_STATIC_FIELDS)));
+
+  /** Where a class has the one among itself and its superclasses that extends {@code Object}. */
+  private static final long BELOW_OBJECT =
+      VmTables.offset("Klass::_primary_supers[0]") + Long.BYTES;
 
   private static final String[] KINDS = {
     "Boolean", "Byte", "Char", "Short", "Int", "Long", "Float", "Double", "Reference"
@@ -119,8 +125,8 @@ final class UnsafeNatives {
   }
 
   /**
-   * A service can also guess where a static lies. Only the interpreter calls these methods, as the
-   * compilers make one instruction of each.
+   * A service can also guess where a static lies, or a handle's field. Only the interpreter calls
+   * these methods, as the compilers make one instruction of each.
    */
   private void watchStores() {
     long check = checkStore();
@@ -183,31 +189,64 @@ final class UnsafeNatives {
   /** Takes JNI's environment, an object, an offset and the width of a store. */
   private long checkStore() {
     long search = locateByOffset();
-    long mirror = Raw.word(VmClass.addressOf(Class.class) + VmTables.offset("Klass::_java_mirror"));
     Procedure p = new Procedure();
     Label done = p.label();
     Word object = p.argument(1);
     p.jumpIfZero(object, done);
-    p.jumpIf(p.argument(2), Test.BELOW, FIRST_STATIC, done);
-    Word isClass =
-        p.call(
-            Unexported.JNI_IS_INSTANCE_OF, p.argument(0), object, Word.of(Roots.asHandle(mirror)));
-    p.jumpIfZero(p.low(isClass, 1), done);
     p.call(search, p.argument(0), Word.ZERO, Word.ZERO, object, p.argument(3), p.argument(2));
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();
   }
 
+  /** Jumps unless a class's objects are method handles or variable handles. */
+  static void jumpUnlessOfHandles(Procedure p, Word klass, Label target) {
+    Label isOne = p.label();
+    Word base = p.load(klass, BELOW_OBJECT);
+    p.jumpIf(base, Test.EQUAL, Word.of(VmClass.addressOf(MethodHandle.class)), isOne);
+    p.jumpIf(base, Test.UNEQUAL, Word.of(VmClass.addressOf(VarHandle.class)), target);
+    p.mark(isOne);
+  }
+
   /**
-   * Takes a class, a width and an offset. Most such stores are a handle's, into a static that may
-   * change.
+   * Takes an object, a width and an offset. Most stores into a class are a handle's, into a static
+   * that may change. The JDK itself stores into two words of a method handle, to change its form.
    */
   private long locateByOffset() {
+    long inClass = locateOverlapped();
     VmProcedure inVm = new VmProcedure();
     Procedure p = inVm.code;
+    Label noClass = p.label();
+    Label next = p.label();
     Label done = p.label();
-    Word holder = p.load(p.call(RESOLVE, inVm.one), VmClass.KLASS);
+    Word object = p.call(RESOLVE, inVm.one);
+    Word klass = VmEncodings.classOf(p, object);
+    p.jumpIf(klass, Test.UNEQUAL, Word.of(VmClass.addressOf(Class.class)), noClass);
+    p.jumpIf(inVm.a, Test.BELOW, FIRST_STATIC, done);
+    inVm.give(p.call(inClass, p.load(object, VmClass.KLASS), inVm.a, inVm.other));
+
+    p.mark(noClass);
+    jumpUnlessOfHandles(p, klass, done);
+    Word base = p.load(klass, BELOW_OBJECT);
+    p.jumpIf(base, Test.UNEQUAL, Word.of(VmClass.addressOf(MethodHandle.class)), next);
+    for (String field : new String[] {"form", "updateInProgress"}) {
+      long offset = Raw.UNSAFE.objectFieldOffset(MethodHandle.class, field) & -Integer.BYTES;
+      p.jumpIf(inVm.a, Test.EQUAL, Word.of(offset), done);
+    }
+    p.mark(next);
+    p.call(inClass, klass, inVm.a, inVm.other);
+    p.set(klass, p.load(klass, "Klass::_super"));
+    p.jumpUnlessZero(klass, next);
+    p.mark(done);
+    return inVm.finish();
+  }
+
+  /** Takes the class that declares the fields, or 0, and a store's offset and width. */
+  private long locateOverlapped() {
+    Procedure p = new Procedure();
+    Label done = p.label();
+    Word holder = p.argument(0);
+    Word offset = p.argument(1);
     p.jumpIfZero(holder, done);
     Word layout = p.load(holder, "Klass::_layout_helper", 4);
     p.jumpUnlessZero(p.and(layout, Tripwires.ARRAY_LAYOUT), done);
@@ -221,12 +260,13 @@ final class UnsafeNatives {
         p.and(p.load(p.add(statuses, index), FieldMarks.MARKS, 1), FieldMarks.TRUSTED), next);
     p.call(FIELD_INFO, field, holder, index);
     Word start = p.load(field, Unpublished.FIELD_INFO_OFFSET, 4);
-    p.jumpIf(start, Test.NOT_BELOW, p.add(inVm.a, inVm.other), next);
-    p.jumpIf(inVm.a, Test.NOT_BELOW, p.add(start, bytesOfField(p, holder, field)), next);
+    p.jumpIf(start, Test.NOT_BELOW, p.add(offset, p.argument(2)), next);
+    p.jumpIf(offset, Test.NOT_BELOW, p.add(start, bytesOfField(p, holder, field)), next);
     p.call(locate, holder, index);
     p.jump(next);
     p.mark(done);
-    return inVm.finish();
+    p.give(Word.ZERO);
+    return p.finish();
   }
 
   /** The index of its descriptor follows that of its name. */

@@ -35,7 +35,9 @@ public class CommonSymbols {
       "_ZN16ciBytecodeStream12has_appendixEv";
   public static final String CI_ENV_CLASS_KLASS = "_ZN5ciEnv12_Class_klassE";
   public static final String CI_ENV_COMPILE_ID = "_ZN5ciEnv10compile_idEv";
+  public static final String CI_ENV_METHOD_HANDLE_KLASS = "_ZN5ciEnv19_MethodHandle_klassE";
   public static final String CI_ENV_OBJECT_KLASS = "_ZN5ciEnv13_Object_klassE";
+  public static final String CI_ENV_VAR_HANDLE_KLASS = "_ZN5ciEnv16_VarHandle_klassE";
   public static final String CI_INSTANCE_FIELD_VALUE_BY_OFFSET =
       "_ZN10ciInstance21field_value_by_offsetEi";
   public static final String CI_INSTANCE_KLASS_GET_FIELD_BY_OFFSET =
@@ -209,7 +211,6 @@ public class CommonSymbols {
       "_ZN10JNIHandles22resolve_external_guardEP8_jobject";
   public static final String JNI_FROM_REFLECTED_FIELD = "jni_FromReflectedField";
   public static final String JNI_GET_FIELD_ID = "jni_GetFieldID";
-  public static final String JNI_IS_INSTANCE_OF = "jni_IsInstanceOf";
   public static final String JNI_NEW_GLOBAL_REF = "jni_NewGlobalRef";
   public static final String JNI_NEW_OBJECT_ARRAY = "jni_NewObjectArray";
   public static final String JNI_REGISTER_NATIVES = "jni_RegisterNatives";
