@@ -92,18 +92,17 @@ A woven method's digest no longer travels as an intrinsic's, because only byteco
 
 ## Not proven
 
-None of these was run. Hot plain `java` has the first four too.
+None of these was run. Hot plain `java` has the first three too.
 
 - **A native intrinsic whose function an agent swaps in JVMTI's event for bindings.** [`RegisterNatives` is heard.](bugs/intrinsic-is-bound-anew.md)
-- **What an intrinsic skips between a `VarHandle` and its accessor,** such as `VarHandleGuards`. And the arithmetic behind Poly1305, if the agent that weaves it is attached later. [The other calls of interfaces and handles](bugs/intrinsic-skips-a-callee-behind-a-handle.md) are followed.
-- **A redefinition that adds a store** into a final static of a class file before version 53.
+- **The arithmetic behind Poly1305,** if the agent that weaves it is attached later. [The other calls of interfaces and handles](bugs/intrinsic-skips-a-callee-behind-a-handle.md) are followed.
 - **The JDK's loaders are taken to delegate.** A service could define a class in one of the JDK's packages in its own loader, through reflection on `ClassLoader`.
 - **Three races within one compile and its capture:** a parameter's class that fails to load and then loads; an export that the VM has and its `Module` not yet; and a class of the JDK's that is initialized after C2 has made its view, and has a static intrinsic.
 - **An early native agent** that changes a well-known class by an option, where an intrinsic reads a field of it and nothing names it.
 - **A plugin's record** that lacks its `Record` attribute in the instance, if its object is `--public`.
 - C2's optimizer was not searched for facts that it uses with no record of them.
 
-One is known to be wrong: [the message of a call that only shared code has run](bugs/hidden-method-at-a-call-that-only-shared-code-ran.md).
+Two are known to be wrong: [a redefinition that adds a store into a final static](bugs/redefinition-adds-a-store-into-a-final.md), and [the message of a call that only shared code has run](bugs/hidden-method-at-a-call-that-only-shared-code-ran.md).
 
 ## Entries of earlier releases
 

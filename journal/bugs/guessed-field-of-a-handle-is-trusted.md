@@ -1,21 +1,17 @@
-# A handle's field can be overwritten at a guessed offset (open)
+# A handle's field could be overwritten at a guessed offset
 
-**Found by** a model. It is what [the fix for such fields](field-of-a-handle-is-trusted.md) has left.
+**Found by** a model. It is what [the fix for such fields](field-of-a-handle-is-trusted.md) had left.
 
-**Shows as.** A service searches a handle for its bound argument, and overwrites that through `Unsafe`. Shared code keeps the old one.
+**Showed as.** A service searched a handle for its bound argument, and overwrote that through `Unsafe`. Shared code kept the old one, as plain `java` does once it is hot.
 
-**Cause.** The hooks hear only a question that names a `Field` or a setter. They miss a guess, an id from JVMTI's `GetClassFields`, and a question by name to the internal `Unsafe`, which the JDK itself asks about folded fields.
+**Cause.** The hooks heard only a question that names a field, and a store into a class.
 
-**Tried.** A model tester gave [the hook on stores into statics](../patches/stores-into-any-object.patch) every object. The table counts the runs, of three, that kept the old value.
+**Fix.** [The hooks on stores](../compiled-stores.md) now also watch method handles and variable handles. The native methods look at the object's class, C1 calls those, and C2 tests an object of unknown type for both classes.
 
-| The store is made by | Fresh plain `java` | Hot plain `java` | An instance | With the hook |
-| --- | --- | --- | --- | --- |
-| Code that runs once | 0 | 3 | 3 | 0 |
-| A method that other objects have made hot | 0 | 3 | 3 | 3 |
+**What failed before.** [A hook in the native methods alone](../patches/stores-into-any-object.patch) missed a store that other objects had made hot. We had believed that C2 would have to test for every class with a folded field, and that the hook would have to know its caller. But a service's values lie only in handles, and the JDK stores into only two words of one, which the hook leaves out by their offsets.
 
-So the hook does what the case asks and leaves its kind open, and it was left out. Its cost did not show in one noisy timing.
+**Left.** A guessed store into a handle's form, or into the objects behind a handle, such as its member or its type. An id from JVMTI was thought to be unheard too, but is heard in any class that has a static, and we saw that work for a bound argument.
 
-**Not tried.** The rest of that design. C2's code for each of a library's stores would have to test for every class of the JDK's with a folded field, which slows ordinary serializers. [JNI's own questions](field-of-a-handle-is-set-through-jni.md) are heard now. The JDK itself stores into some folded fields, such as a handle's form, so the hook would have to know its caller.
+**Cost.** Each store through a native method of `Unsafe` enters the VM once more. A library's compiled store into an object of unknown type has two more comparisons.
 
-**Test.** `faults/claims/guessed-field-of-a-handle-is-trusted`, which is expected to fail.
-**Breaks** B1, J1, as plain `java` does once its code is hot. It takes a service that writes into the JDK's private fields of a handle, and finds them without reflection.
+**Tests.** `faults/claims/guessed-field-of-a-handle-is-trusted` and `guessed-field-of-a-handle-is-set-by-hot-code`, which we saw fail without the fix. `field-of-a-handle-is-set-by-an-id-from-jvmti` passed before too.

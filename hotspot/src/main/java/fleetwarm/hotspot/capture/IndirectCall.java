@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IndirectCall(String holder, List<String> names) {
   private static final String SORTS = "java/util/DualPivotQuicksort";
+  private static final String HANDLE = "java/lang/invoke/VarHandle";
   private static final String VIEW = "java/lang/invoke/VarHandleByteArrayAs";
 
   /** Null if that is not known. */
@@ -27,7 +28,7 @@ record IndirectCall(String holder, List<String> names) {
           new IndirectCall(SORTS, List.of("partitionDualPivot", "partitionSinglePivot"));
       case "jdk/internal/access/JavaLangAccess" ->
           new IndirectCall(gatewayOfJavaLang(vm), List.of(call.memberName()));
-      case "java/lang/invoke/VarHandle" ->
+      case HANDLE ->
           switch (call.descriptor()) {
             case "([BI)I", "([BII)V" ->
                 new IndirectCall(VIEW + "Ints$ArrayHandle", List.of(call.memberName()));
@@ -37,6 +38,18 @@ record IndirectCall(String holder, List<String> names) {
           };
       default -> null;
     };
+  }
+
+  /** The methods between such a call and its target. Their other calls only link, or throw. */
+  static List<IndirectCall> onTheWayFrom(VmSite call) {
+    return call.className().equals(HANDLE)
+        ? List.of(
+            new IndirectCall(
+                HANDLE + "Guards",
+                List.of("guard_LI_I", "guard_LII_V", "guard_LI_J", "guard_LIJ_V")),
+            new IndirectCall(HANDLE, List.of("checkAccessModeThenIsDirect")),
+            new IndirectCall("java/lang/invoke/VarForm", List.of("getMemberName")))
+        : List.of();
   }
 
   private static String gatewayOfJavaLang(Vm vm) {

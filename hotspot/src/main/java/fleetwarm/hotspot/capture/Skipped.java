@@ -70,6 +70,10 @@ final class Skipped {
    * Tells whether all are known to be the JDK's own. An intrinsic leaves a throw to the bytecode.
    */
   private boolean addWithCallees(VmMethod method) {
+    return add(method, /* withCallees= */ true);
+  }
+
+  private boolean add(VmMethod method, boolean withCallees) {
     if (met.get(method.address) != null) {
       return true;
     }
@@ -86,7 +90,8 @@ final class Skipped {
     }
     skipped.add(method);
     for (VmSite site : method.bytecode().sites()) {
-      if ((site.isCall() || site.callsHandle())
+      if (withCallees
+          && (site.isCall() || site.callsHandle())
           && !site.leadsToThrow()
           && !(site.callsHandle() || site.opcode == Bytecode.INVOKEINTERFACE
               ? addTargets(site, method)
@@ -102,14 +107,26 @@ final class Skipped {
    */
   private boolean addTargets(VmSite call, VmMethod caller) {
     IndirectCall targets = IndirectCall.at(call, naming.vm);
-    Class<?> type = targets == null ? null : classOf(targets.holder(), caller);
-    if (targets == null || type == null) {
+    if (targets == null) {
+      return !Jdk.isWatched();
+    }
+    for (IndirectCall passed : IndirectCall.onTheWayFrom(call)) {
+      if (!addAll(passed, caller, /* withCallees= */ false)) {
+        return false;
+      }
+    }
+    return addAll(targets, caller, /* withCallees= */ true);
+  }
+
+  private boolean addAll(IndirectCall targets, VmMethod caller, boolean withCallees) {
+    Class<?> type = classOf(targets.holder(), caller);
+    if (type == null) {
       return !Jdk.isWatched();
     }
     VmClass holder = naming.vm.classOf(type);
     for (int i = 0; i < holder.methodCount(); i++) {
       VmMethod method = holder.method(i);
-      if (targets.names().contains(method.name()) && !addWithCallees(method)) {
+      if (targets.names().contains(method.name()) && !add(method, withCallees)) {
         return false;
       }
     }
