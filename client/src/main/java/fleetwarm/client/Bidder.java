@@ -52,6 +52,7 @@ public final class Bidder {
 
   private int lacking;
   private int bar = Casting.NO_REPORTS;
+  private Casting place = Casting.choosing(1, /* goesOn= */ false);
   private int lastWords;
   private boolean isLastWordHeard;
 
@@ -103,6 +104,7 @@ public final class Bidder {
     for (Casting answer : answers) {
       if (verdict == null || answer.verdict().compareTo(verdict) < 0) {
         verdict = answer.verdict();
+        place = verdict == Verdict.CHOSEN && !isChosen() ? answer : place;
       }
       lowestBar = Math.min(lowestBar, answer.bar());
     }
@@ -165,6 +167,11 @@ public final class Bidder {
   /** Once it is, it stays so. */
   public synchronized boolean isChosen() {
     return stance.isOfASeeder();
+  }
+
+  /** The answer by which it was chosen. */
+  public synchronized Casting place() {
+    return place;
   }
 
   /** A word that is said again much later could end a round that has begun since. */

@@ -6,6 +6,7 @@ import fleetwarm.protocol.Stance;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,11 @@ public final class Candidacy implements Runnable, AutoCloseable {
   public Stance stance() {
     Bidder known = bidder;
     return known == null ? Stance.STARTING : known.stance();
+  }
+
+  /** See {@link Bidder#place}. Only once it is chosen. */
+  public Casting place() {
+    return Objects.requireNonNull(bidder).place();
   }
 
   /** See {@link Bidder#bar}. */

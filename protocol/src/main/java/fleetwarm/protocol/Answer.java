@@ -298,6 +298,8 @@ public sealed interface Answer
 
     static final int KIND = 20;
 
+    private static final int ROUND_BITS = 10;
+
     /** Of several nodes' verdicts, the first in this order counts. It is part of the format. */
     public enum Verdict {
       /** The instance that asks is to seed. */
@@ -308,6 +310,31 @@ public sealed interface Answer
       TAKEN,
       /** The cohort needs no more seeders. */
       SEEDED
+    }
+
+    /**
+     * Gives a place. A seeder has no use for a bar, so that tells the rest, just below {@link
+     * #NO_REPORTS}. An older node seems to tell of a first round.
+     *
+     * @param round from 1 on
+     */
+    public static Casting choosing(int round, boolean goesOn) {
+      int tag = ((round - 1) * 0x9E3779B9) >>> (Integer.SIZE - ROUND_BITS);
+      return new Casting(Verdict.CHOSEN, NO_REPORTS - (tag << 1 | (goesOn ? 1 : 0)));
+    }
+
+    /** For a seeder: a small number that tells its round from nearly all others. */
+    public int roundTag() {
+      return terms() >> 1;
+    }
+
+    /** For a seeder: whether it replaces one of its round that had traffic. */
+    public boolean goesOn() {
+      return terms() % 2 == 1;
+    }
+
+    private int terms() {
+      return NO_REPORTS - bar >= 0 && NO_REPORTS - bar < 2 << ROUND_BITS ? NO_REPORTS - bar : 0;
     }
 
     static Casting read(ByteReader in) {

@@ -8,7 +8,8 @@ import java.util.Random;
  * followers next to nothing. It remembers for which routines others have published, by hashes. Any
  * thread may call it. See journal/choosing-seeders.md.
  *
- * <p>The feed does not say of which cohort an entry is, so the low bits of its hotness do.
+ * <p>The feed does not say of which cohort and round an entry is, so the low bits of its hotness
+ * do.
  */
 public final class Division {
   /** A seeder's first entries always go out: they are its hottest, and a small service's all. */
@@ -28,13 +29,16 @@ public final class Division {
 
   private final Random random = new Random();
   private final boolean divides;
-  private final int tag;
   private final BitSet ofAnyCohort = new BitSet();
 
-  /** Only what has come since the pack. A seeder is there to improve on what came before it. */
+  /** Only of this round, as a seeder is there to improve on earlier ones. */
   private final BitSet ofThisCohort = new BitSet();
 
-  private boolean hasPack;
+  private int tag;
+
+  /** Only a successor keeps what is in its pack. Others keep what comes after that. */
+  private boolean keepsOthers;
+
   private int published;
 
   /** Unless it {@code divides}, a seeder publishes all: somebody may wait for just its code. */
@@ -43,8 +47,26 @@ public final class Division {
     tag = hash(cohort) & TAG_MASK;
   }
 
+  /**
+   * For a seeder that the nodes have chosen.
+   *
+   * @param goesOn whether it replaces a seeder of the same round, whose entries are to stay
+   */
+  public Division(String cohort, int roundTag, boolean goesOn) {
+    divides = true;
+    tag = (hash(cohort) ^ roundTag) & TAG_MASK;
+    keepsOthers = goesOn;
+  }
+
+  /**
+   * Its entries from now on may be made from a boot's profiles, so no successor is to keep them.
+   */
+  public synchronized void disown() {
+    tag ^= TAG_MASK;
+  }
+
   /** For an entry that is to stand at this place in a pack, from 0. It is below an int's limit. */
-  public long hotness(int place) {
+  public synchronized long hotness(int place) {
     return ((long) (LAST_PLACE - Math.min(place, LAST_PLACE)) << TAG_BITS) | tag;
   }
 
@@ -98,14 +120,14 @@ public final class Division {
   synchronized void saw(String routine, long hotness) {
     if (divides) {
       ofAnyCohort.set(hash(routine));
-      if (hasPack && (hotness & TAG_MASK) == tag) {
+      if (keepsOthers && (hotness & TAG_MASK) == tag) {
         ofThisCohort.set(hash(routine));
       }
     }
   }
 
   synchronized void packEnds() {
-    hasPack = true;
+    keepsOthers = true;
   }
 
   private static int hash(String text) {

@@ -2,6 +2,7 @@ package fleetwarm.sharing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,22 @@ class DivisionTest {
     assertThat(own.isWanted("twin's", /* anyCodeWillDo= */ false)).isFalse();
     assertThat(own.isWanted("other's", /* anyCodeWillDo= */ false)).isTrue();
     assertThat(own.isWanted("old", /* anyCodeWillDo= */ false)).isTrue();
+  }
+
+  @Test
+  void isWanted_byASuccessor_unlessItsPackHasSoundCodeOfItsCohortAndRound() {
+    Division lost = new Division("retail", 5, /* goesOn= */ false);
+    Division successor = pastItsFirstEntries(new Division("retail", 5, /* goesOn= */ true));
+    successor.saw("saved", lost.hotness(7));
+    lost.disown();
+    successor.saw("of a boot", lost.hotness(8));
+    successor.saw("of the first round", ofTwin);
+    successor.saw("other's", new Division("travel", 5, /* goesOn= */ false).hotness(7));
+    successor.packEnds();
+
+    assertThat(List.of("saved", "of a boot", "of the first round", "other's"))
+        .filteredOn(routine -> !successor.isWanted(routine, /* anyCodeWillDo= */ false))
+        .containsExactly("saved");
   }
 
   @Test

@@ -14,6 +14,7 @@ import fleetwarm.hotspot.vm.Marking;
 import fleetwarm.protocol.Answer.Casting;
 import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Stance;
+import fleetwarm.sharing.Division;
 import fleetwarm.sharing.Sharing;
 import java.io.PrintStream;
 import java.util.concurrent.Callable;
@@ -89,6 +90,11 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   public boolean isChosen() {
     return candidacy.stance().holdsAPlace();
+  }
+
+  /** For an instance that is chosen. */
+  public Division divisionOf(String cohort) {
+    return new Division(cohort, candidacy.place().roundTag(), candidacy.place().goesOn());
   }
 
   /** For an instance that takes code. It looks ever less often. */

@@ -12,7 +12,6 @@ import fleetwarm.hotspot.vm.VmMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class Heir {
   /** A hot method of the last release that C2 can compile now. The lowest rank is the hottest. */
   public record Ripe(long method, int rank) {}
-
-  /** Seeders each go through so many in an order of their own, so as to compile different ones. */
-  private static final int BAND = 64;
 
   private static final long LEAST_PAUSE_NS = 100_000_000;
 
@@ -41,7 +37,6 @@ public final class Heir {
   private static final long LINGER_NS = 600_000_000_000L;
 
   private final ProfileStore profileStore;
-  private final int salt = new Random().nextInt(BAND);
   private final List<Ripe> ripe = new ArrayList<>();
   private final Ripening ripening = new Ripening();
   private Heritage.Age age = new Heritage.Age(nowS(), 0);
@@ -199,7 +194,7 @@ public final class Heir {
       matcher.look(vm, capturer, isOver);
       for (int i = matcher.nextRipe(0, vm, isOver); i >= 0; i = matcher.nextRipe(i, vm, isOver)) {
         if (matcher.idOf(i) != 0) {
-          ripe.add(new Ripe(matcher.idOf(i), i ^ salt));
+          ripe.add(new Ripe(matcher.idOf(i), i));
         }
       }
       boolean isNeeded = !isOver && (matcher.inherited > inherited || !ripe.isEmpty());

@@ -71,7 +71,10 @@ final class Work implements Monitor.Source {
   private Role seeder(
       Options options, Fingerprint build, MemoryBudget budget, Sharing.Wiring wiring) {
     LastHook.prepare(instance.threads);
-    Division division = new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
+    Division division =
+        volunteer != null
+            ? volunteer.divisionOf(options.cache.cohort())
+            : new Division(options.cache.cohort(), /* divides= */ options.autoSeed);
     transport.tell(division);
     Training.hide(true);
     return new Seeder(setup(instance, options, build, division, standing, budget), wiring);

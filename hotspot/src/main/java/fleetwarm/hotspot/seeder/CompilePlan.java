@@ -289,7 +289,7 @@ final class CompilePlan {
       looksForUntraced++;
     }
     askForReplacements(jit);
-    hottest.feed(jit);
+    hottest.feed(jit, hurries);
     lacksCallers &= reservesC2();
     if (stage == Stage.DONE && nowNs - nextSweepNs >= 0) {
       stage = Stage.HOT;
@@ -376,7 +376,9 @@ final class CompilePlan {
       boolean isHot = method.heat() >= hotHeat;
       if (method.isQueued()) {
         isToCome |= isHot || notesOf(method).requests > 0 || !method.lacksCode();
-      } else if (isHot && method.lacksCode()) {
+      } else if (isHot
+          && method.lacksCode()
+          && !jit.isPublished(method.id(), /* anyCodeWillDo= */ false)) {
         isToCome |= ask(method, jit);
       }
     }

@@ -46,14 +46,20 @@ final class HottestFirst {
     }
   }
 
-  /** Fills C2's queue with the next methods. */
-  void feed(Jit jit) {
+  /**
+   * Fills C2's queue with the next methods.
+   *
+   * @param hurries whether somebody waits, so that it leaves out what only this seeder needs
+   */
+  void feed(Jit jit, boolean hurries) {
     int passed = 0;
     for (int i = steps.size() - 1; i >= 0 && passed < WINDOW && jit.backlog() < BACKLOG; i--) {
       Step step = steps.get(i);
       Method method = jit.method(step.id);
       if (method != null && method.isQueued() && !jit.isStopped()) {
         passed++;
+      } else if (hurries && jit.isPublished(step.id, /* anyCodeWillDo= */ false)) {
+        steps.remove(i);
       } else if (step.turn < LAST && jit.hasCompany() && jit.isTaken(step.id)) {
         steps.remove(i++);
         insert(new Step(step.id, step.rank, step.rank + LAST));

@@ -9,6 +9,7 @@ import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.claims.ConstantValue;
 import fleetwarm.hotspot.install.Discards;
 import fleetwarm.hotspot.install.Installation;
+import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.record.Compilation;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * that way. {@link Conformance} checks all symbols and hooks.
  */
 final class Probe {
-  private static final long TIMEOUT_NS = 60_000_000_000L;
   private static final int WAIT_MS = 50;
 
   private Probe() {}
@@ -66,16 +66,16 @@ final class Probe {
     for (String fault : Conformance.faults()) {
       log.println("fleetwarm: this JDK may share less code, or none: ".concat(fault));
     }
-    long deadlineNs = System.nanoTime() + TIMEOUT_NS;
+    Patience patience = new Patience(System.nanoTime());
     for (Session session = first; tap.isOpen(); session = session.renewedIfStale()) {
       try {
-        tryOnce(tap, session, deadlineNs);
+        tryOnce(tap, session, patience);
         return;
       } catch (Redefined e) {
-        require(System.nanoTime() - deadlineNs < 0, "classes are redefined all the time");
+        require(patience.lasts(System.nanoTime()), "classes are redefined all the time");
       } catch (Refusal e) {
         // An earlier try may have begun this compile, before the redefinition that ended it.
-        boolean mayBeOld = e.mended && session != first && System.nanoTime() - deadlineNs < 0;
+        boolean mayBeOld = e.mended && session != first && patience.lasts(System.nanoTime());
         require(session.vm.isStale() || mayBeOld, "its probe gives no entry: " + e.getMessage());
       } finally {
         session.vm.release();
@@ -83,13 +83,13 @@ final class Probe {
     }
   }
 
-  private static void tryOnce(Tap tap, Session session, long deadlineNs) throws Refusal {
+  private static void tryOnce(Tap tap, Session session, Patience patience) throws Refusal {
     session.capturer.steerAhead();
     int expected = answers();
     VmMethod method = answerIn(session.vm.classOf(Subject.class));
     Discards.discard(method, Integer.MAX_VALUE);
     Steering.putFirst(method);
-    Compilation compilation = compile(tap, method, session.vm, deadlineNs);
+    Compilation compilation = compile(tap, method, session.vm, patience);
     if (compilation == null) {
       return;
     }
@@ -131,10 +131,11 @@ final class Probe {
   }
 
   /** Null if the tap closes first. */
-  private static @Nullable Compilation compile(Tap tap, VmMethod method, Vm vm, long deadlineNs) {
+  private static @Nullable Compilation compile(Tap tap, VmMethod method, Vm vm, Patience patience) {
     while (tap.isOpen()) {
-      require(System.nanoTime() - deadlineNs < 0, "C2 does not compile its probe");
       Steering.compile(method);
+      boolean isToCome = method.hasFlags(Unpublished.METHOD_QUEUED) && !Steering.isStopped();
+      require(isToCome || patience.lasts(System.nanoTime()), "C2 does not compile its probe");
       // C2 may be resting for an allocation that waits for this view's classes.
       vm.release();
       boolean hasRecord = tap.await(WAIT_MS);

@@ -298,6 +298,9 @@ public final class Seeder implements Role, Observer<World> {
     witness.close();
     boolean owesCode = evidence.isEmpty() ? reader.stage.lacksHotCode() : !standing.isSeeded();
     reader.isCutShort = evidence.isEmpty() && owesCode && (leaves || !succeeds);
+    if (reader.isCutShort && keepsC2Waiting()) {
+      setup.division.disown();
+    }
     compileTheRest(owesCode ? COMPILES_AFTER_SIGNAL_MS : 0);
     work(System.nanoTime());
     publishMap(/* isLast= */ true, System.nanoTime());
@@ -306,6 +309,9 @@ public final class Seeder implements Role, Observer<World> {
         !hasFailed && reader.complete && !reader.isCutShort && reader.sawServiceCode;
     if (isComplete) {
       endAnnouncement(System.nanoTime());
+    }
+    if (succeeds && owesCode && evidence.isEmpty() && !reader.complete && !standing.hasGivenUp()) {
+      setup.log.println("fleetwarm: this seeder ends before all that is hot is compiled");
     }
     long savingNs = System.nanoTime();
     String problem = save(savingNs);

@@ -249,6 +249,20 @@ class CompilePlanTest {
     assertThat(jit.entries).containsExactly(1L, 3L);
   }
 
+  /** Or a job whose exit has too little time for all that is hot would never get through. */
+  @Test
+  void hurry_ofASuccessor_compilesOnlyWhatIsNotSaved() {
+    RecordedJit jit = new RecordedJit(THREE_HOT);
+    jit.publishedByOthers.addAll(List.of(1L, 3L));
+    jit.enter(Phase.PROFILING);
+
+    jit.plan.hurry();
+    jit.enter(Phase.SETTLED);
+    finish(jit);
+
+    assertThat(jit.entries).containsExactly(2L);
+  }
+
   @Test
   void laterSweep_findsWhatHasWarmedOrWasRedefined() {
     RecordedJit jit = afterAWait("300 0 5\n100 0 5\n300 0 5");

@@ -47,6 +47,10 @@ final class Election {
   private boolean hadOneDone;
   private boolean hasCode;
   private boolean takesRunning;
+
+  /** Whether the last seeder that was lost lacked traffic, so that its code is not to be kept. */
+  private boolean hasLostASpare;
+
   private Losses losses = new Losses();
   private long vacantSinceMs;
   private long wantedUntilMs = Long.MIN_VALUE;
@@ -82,6 +86,9 @@ final class Election {
     } else {
       noteLack(bid, nowMs);
       verdict = bid.stance() == Stance.WATCHING ? Verdict.SEEDED : ask(bid, rank, findsCode, nowMs);
+    }
+    if (verdict == Verdict.CHOSEN) {
+      return Casting.choosing(rounds, losses.areAny() && !hasLostASpare && places.size() == 1);
     }
     return new Casting(verdict, verdict == Verdict.SEEDED || !isBusy() ? bar : Casting.NO_REPORTS);
   }
@@ -219,6 +226,7 @@ final class Election {
       wantedUntilMs = Long.MIN_VALUE;
       if (place.stance.holdsAPlace()) {
         losses.suspect(id, isDeath, nowMs);
+        hasLostASpare = place.lacksTraffic;
       }
     }
   }

@@ -53,6 +53,10 @@ final class Losses {
     return Round.open(count, losses, deaths);
   }
 
+  boolean areAny() {
+    return losses > 0;
+  }
+
   boolean areTooMany() {
     return deaths >= MOST_DEATHS;
   }

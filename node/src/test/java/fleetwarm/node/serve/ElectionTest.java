@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.client.Bidder;
 import fleetwarm.node.serve.SimElection.Instance;
+import fleetwarm.protocol.Answer.Casting;
 import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Stance;
 import java.util.List;
@@ -92,6 +93,39 @@ class ElectionTest {
             assertThat(sim.seeders()).hasSize(before + 1);
           }
         });
+  }
+
+  @Test
+  void successor_goesOnOnlyFromASeederOfItsRoundThatHadTraffic() {
+    forEachSeed(
+        sim -> {
+          sim.writesStamps = true;
+          List<Instance> first = later(sim, 1);
+          tell(sim, first, Stance.QUIT, 0);
+          List<Instance> second = later(sim, 1);
+          assertThat(placeOf(first).goesOn()).isFalse();
+          assertThat(placeOf(second).goesOn()).isTrue();
+          assertThat(placeOf(second).roundTag()).isEqualTo(placeOf(first).roundTag());
+
+          tell(sim, second, Stance.IDLE, 0);
+          List<Instance> beside = later(sim, 1);
+          tell(sim, beside, Stance.QUIT, 0);
+          tell(sim, second, Stance.QUIT, 0);
+          List<Instance> afterASpare = later(sim, 1);
+          assertThat(placeOf(beside).goesOn()).isFalse();
+          assertThat(placeOf(afterASpare).goesOn()).isFalse();
+
+          tell(sim, afterASpare, Stance.DONE, 0);
+          sim.request = 1;
+          List<Instance> again = later(sim, 1);
+          assertThat(placeOf(again).goesOn()).isFalse();
+          assertThat(placeOf(again).roundTag()).isNotEqualTo(placeOf(first).roundTag());
+        });
+  }
+
+  private static Casting placeOf(List<Instance> chosen) {
+    assertThat(chosen).hasSize(1);
+    return chosen.get(0).bidder.place();
   }
 
   @Test
