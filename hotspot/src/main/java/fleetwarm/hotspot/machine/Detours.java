@@ -18,6 +18,10 @@ public final class Detours {
   static final long STEP = 1 << 24;
   static final long REACH = 120 * STEP;
   private static final long FOR_EACH_LIBRARY = Native.function("dl_iterate_phdr");
+
+  /** Counts the series that are under way. */
+  private static final long SERIES = Raw.allocate(Integer.BYTES);
+
   private static final long OVERWRITE = new InThisProcess().write().finish();
 
   private record Trampoline(long callee, long replacement, long address) {}
@@ -30,6 +34,19 @@ public final class Detours {
       throw new UnsupportedJvm("this JDK has no place for a hook");
     }
     return Libjvm.symbol(hook.substring(0, hook.indexOf(' ')));
+  }
+
+  /**
+   * Leaves the JVM's code writable from the next change until {@link #endSeries}. To open and close
+   * its thousands of pages takes half a millisecond each time.
+   */
+  public static void beginSeries() {
+    Raw.UNSAFE.getAndAddInt(null, SERIES, 1);
+  }
+
+  public static void endSeries() {
+    Raw.UNSAFE.getAndAddInt(null, SERIES, -1);
+    overwrite(Libjvm.symbol(Unexported.MUTEX_LOCK), 0, 0);
   }
 
   /** Redirects all calls of such a hook, or throws and leaves them all. */
@@ -111,6 +128,11 @@ public final class Detours {
     @Override
     protected Word call(Procedure p, String function, Word... values) {
       return p.call(Native.function(function), values);
+    }
+
+    @Override
+    protected Word keepsCodeOpen(Procedure p) {
+      return p.load(Word.of(SERIES), 0, Integer.BYTES);
     }
   }
 

@@ -14,7 +14,7 @@ import fleetwarm.hotspot.machine.Procedure.Word;
  * for good. There only the one page changes, and only if it must.
  */
 public abstract class Segments {
-  // What the procedure is asked: where to write what, and whether that has 1, 4 or 8 bytes.
+  // What the procedure is asked: where to write what, and whether that has 0, 1, 4 or 8 bytes.
   public static final int ADDRESS = 0;
   public static final int VALUE = 8;
   public static final int WIDTH = 16;
@@ -52,6 +52,11 @@ public abstract class Segments {
   /** Calls a function of the C library's. */
   protected abstract Word call(Procedure p, String function, Word... values);
 
+  /** Not 0 while more changes to code follow, the last of which gives it its access back. */
+  protected Word keepsCodeOpen(Procedure p) {
+    return Word.ZERO;
+  }
+
   /** A visitor for {@code dl_iterate_phdr}, whose lock keeps two writers apart. */
   public final Procedure write() {
     Label elsewhere = p.label();
@@ -81,6 +86,10 @@ public abstract class Segments {
         p.or(Word.of(Native.READ), p.multiply(p.and(flags, RUNS), Word.of(Native.EXECUTE)));
     Word error = call(p, "mprotect", start, length, p.or(access, Word.of(Native.WRITE)));
     p.jumpUnlessZero(p.low(error, 4), refused);
+    Label close = p.label();
+    p.jumpIfZero(p.and(flags, RUNS), close);
+    p.jumpUnlessZero(keepsCodeOpen(p), writable);
+    p.mark(close);
     store(address);
     call(p, "mprotect", start, length, access);
     p.give(Word.of(WRITTEN));

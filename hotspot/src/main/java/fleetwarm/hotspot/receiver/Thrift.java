@@ -20,8 +20,10 @@ import java.util.List;
  * takes the other's place.
  */
 final class Thrift {
-  /** It asks the budget again after so much more code. */
+  /** It asks the budget again after so much more code, or after one such part of what is left. */
   private static final long STEP_BYTES = 1 << 20;
+
+  private static final int STEPS = 16;
 
   /** What is in memory of a pack that has a disk. */
   private static final long FEW_BYTES = 16 << 20;
@@ -87,9 +89,10 @@ final class Thrift {
   /** Tells whether the receiver should drop its names, which it can make again. */
   boolean work(Totals totals, Sharing<?> sharing, long nowNs) {
     if (!isShort && totals.codeBytes >= askAtBytes) {
-      askAtBytes = totals.codeBytes + STEP_BYTES;
-      isShort =
-          isTight || askAtBytes > budget.allowance(MemoryBudget.Use.EARLY_CODE, totals.codeBytes);
+      long left =
+          budget.allowance(MemoryBudget.Use.EARLY_CODE, totals.codeBytes) - totals.codeBytes;
+      askAtBytes = totals.codeBytes + Math.max(STEP_BYTES, left / STEPS);
+      isShort = isTight || left < STEP_BYTES;
     }
     long heapBytes = Runtime.getRuntime().totalMemory();
     if (nowNs - dueNs >= 0 || heapBytes != lastHeapBytes) {
