@@ -11,6 +11,12 @@ final class Supply {
   /** With so many methods waiting for C2, an instance is still warming itself up. */
   static final int BEHIND = 10;
 
+  /** About how long one busy core takes to profile and compile a byte of an entry's code. */
+  static final long SPARED_NS_PER_BYTE = 6_000;
+
+  /** A seeder's largest compiles and the feed's pauses take most of this. */
+  static final long LONGEST_RESPITE_NS = 2_000_000_000L;
+
   private int routines;
 
   /** The routines below this number were not held up by a seeder or by the cache. */
@@ -18,12 +24,15 @@ final class Supply {
 
   private int routinesAtWindow;
   private long windowNs;
+  private long respiteEndNs;
   private int promptInstalls;
+  private int inPack;
   private boolean hasPack;
   private boolean isOverdue;
 
   Supply(long nowNs) {
     windowNs = nowNs;
+    respiteEndNs = nowNs;
   }
 
   /**
@@ -38,16 +47,36 @@ final class Supply {
       windowNs = nowNs;
       routinesAtWindow = routines;
     }
-    isOverdue |= routinesNow > routines && backlog >= BEHIND;
+    // A respite keeps the queue short.
+    boolean isBehind = backlog >= BEHIND || (inPack > 0 && respiteNs(nowNs) > 0);
+    isOverdue |= routinesNow > routines && isBehind;
     routines = routinesNow;
     if (routines - routinesAtWindow >= FLOOD || (isPackIn && !hasPack)) {
       prompt = routines;
     }
+    inPack = hasPack ? inPack : routines;
     hasPack |= isPackIn;
   }
 
-  void installed(int number) {
+  /**
+   * Hears of code that has gone in.
+   *
+   * @param sparedBytes its size if this JVM was on its way to compile it too, and otherwise 0
+   */
+  void installed(int number, int sparedBytes, long nowNs) {
     promptInstalls += number < prompt ? 1 : 0;
+    if (number >= inPack) {
+      long earnedNs = Math.max(0, respiteNs(nowNs)) + sparedBytes * SPARED_NS_PER_BYTE;
+      respiteEndNs = nowNs + Math.min(earnedNs, LONGEST_RESPITE_NS);
+    }
+  }
+
+  /**
+   * For how long C2 may yet leave the hot methods to a seeder. That is never longer than the code
+   * from the feed has spared it, so the instance does not fall behind one that compiles all itself.
+   */
+  long respiteNs(long nowNs) {
+    return respiteEndNs - nowNs;
   }
 
   /** Only these are worth the brake. To wait for the others would be to wait for the cache. */

@@ -38,6 +38,20 @@ final class StopgapsTest {
   @AfterEach
   void clear() {
     Stopgaps.clear();
+    Stopgaps.setForAll(false);
+  }
+
+  @Test
+  void dropProfile_inARespite_keepsAnyMethodFromC2UntilItIsVeryHot() {
+    Stopgaps.set(handle, false);
+    Stopgaps.setForAll(true);
+    assertThat(Native.call(LEVEL, handle, AT_ITS_START, 3)).isEqualTo(2);
+    assertThat(Native.call(LEVEL, handle, AT_ITS_START, 4)).isEqualTo(2);
+    assertThat(Native.call(LEVEL, handle, AT_ITS_START, 1)).isEqualTo(1);
+    assertThat(Native.call(LEVEL, handle, 7, 4)).isEqualTo(4);
+
+    Raw.UNSAFE.putInt(counters + VmTables.offset("MethodCounters::_backedge_counter"), 1 << 19);
+    assertThat(Native.call(LEVEL, handle, AT_ITS_START, 4)).isEqualTo(4);
   }
 
   @Test

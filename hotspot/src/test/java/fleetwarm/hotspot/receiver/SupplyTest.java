@@ -12,7 +12,7 @@ final class SupplyTest {
   @Test
   void promptInstalls_packComesFast_countBeforeItsEnd() {
     arrive(Supply.FLOOD, false, 0);
-    supply.installed(0);
+    supply.installed(0, 0, nowNs);
     assertThat(supply.promptInstalls()).isOne();
     assertThat(supply.trickles()).isFalse();
   }
@@ -21,12 +21,12 @@ final class SupplyTest {
   void promptInstalls_packComesSlowly_countOnlyAfterItsEnd() {
     for (int i = 0; i < 20; i++) {
       arrive(Supply.FLOOD - 1, false, 0);
-      supply.installed(routines - 1);
+      supply.installed(routines - 1, 0, nowNs);
     }
     assertThat(supply.promptInstalls()).isZero();
 
     arrive(1, true, 0);
-    supply.installed(0);
+    supply.installed(0, 0, nowNs);
     assertThat(supply.promptInstalls()).isOne();
   }
 
@@ -35,7 +35,7 @@ final class SupplyTest {
     arrive(10, true, 0);
     arrive(10, true, 0);
     for (int number = 0; number < routines; number++) {
-      supply.installed(number);
+      supply.installed(number, 0, nowNs);
     }
     assertThat(supply.promptInstalls()).isEqualTo(10);
     assertThat(supply.trickles()).isTrue();
@@ -53,6 +53,27 @@ final class SupplyTest {
     arrive(0, true, 1_000);
     arrive(1_000, true, Supply.BEHIND - 1);
     assertThat(supply.isOverdue()).isFalse();
+  }
+
+  @Test
+  void respite_codeFromTheFeed_lastsAsLongAsItHasSparedUpToALimit() {
+    arrive(1, true, 0);
+    arrive(3, true, 0);
+    supply.installed(1, 1_000, nowNs);
+    supply.installed(2, 2_000, nowNs);
+    assertThat(supply.respiteNs(nowNs)).isEqualTo(3_000 * Supply.SPARED_NS_PER_BYTE);
+
+    supply.installed(3, 10_000_000, nowNs);
+    assertThat(supply.respiteNs(nowNs + Supply.LONGEST_RESPITE_NS)).isZero();
+  }
+
+  @Test
+  void respite_codeFromThePack_givesNone() {
+    arrive(1, false, 0);
+    supply.installed(0, 1_000, nowNs);
+    arrive(1, true, 0);
+    supply.installed(1, 1_000, nowNs);
+    assertThat(supply.respiteNs(nowNs)).isNotPositive();
   }
 
   private void arrive(int more, boolean isPackIn, int backlog) {
