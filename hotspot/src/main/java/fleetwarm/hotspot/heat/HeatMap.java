@@ -17,12 +17,6 @@ public final class HeatMap implements Compiled<World> {
   /** What the cache files it under. No method has such a name. */
   public static final String ROUTINE = "heat map";
 
-  /**
-   * An empty map under this name goes before the code of a first release's hottest methods. No map
-   * follows under {@link #ROUTINE} until a seeder is through with those.
-   */
-  public static final String ANNOUNCEMENT = "hot code to come";
-
   /** Shares are in parts of this. */
   public static final int WHOLE = 1000;
 

@@ -130,7 +130,6 @@ final class CompilePlan {
   private boolean hasInheritedEnough;
   private boolean hasHeard;
   private boolean looksAgain;
-  private boolean lacksCallers;
   private int returns;
   private int untraced;
   private int looksForUntraced;
@@ -166,11 +165,6 @@ final class CompilePlan {
   /** From the first of the hottest methods to the end of the sweep. */
   boolean hasMuchToCompile() {
     return stage == Stage.PROFILING ? hasInherited : stage != Stage.OPENING && stage != Stage.DONE;
-  }
-
-  /** Whether it is amid a list of its own making, so that hot callers may still lack entries. */
-  boolean lacksCallers() {
-    return lacksCallers;
   }
 
   boolean hasHottest() {
@@ -290,7 +284,6 @@ final class CompilePlan {
     }
     askForReplacements(jit);
     hottest.feed(jit, hurries);
-    lacksCallers &= reservesC2();
     if (stage == Stage.DONE && nowNs - nextSweepNs >= 0) {
       stage = Stage.HOT;
     } else if (stage != Stage.OPENING
@@ -322,7 +315,6 @@ final class CompilePlan {
     if (!hasInherited) {
       forecast.make(jit);
       hottest.order(forecast);
-      lacksCallers = true;
     }
     forecast = null;
     forgetRequests();

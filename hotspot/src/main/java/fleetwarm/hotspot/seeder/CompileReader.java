@@ -75,9 +75,6 @@ final class CompileReader implements Runnable {
   /** See {@link CompilePlan#hasSeenTraffic}. */
   volatile boolean hasSeenTraffic;
 
-  /** See {@link CompilePlan#lacksCallers}. It stays so if the thread ends. */
-  volatile boolean lacksCallers;
-
   /** Whether C2 has waited for profiles, and has since had all that is hot. */
   volatile boolean isThrough;
 
@@ -276,7 +273,6 @@ final class CompileReader implements Runnable {
           "fleetwarm: this seeder has compiled what is hot by its profiles, and goes on to the rest");
     }
     hasSeenTraffic = plan.hasSeenTraffic();
-    lacksCallers = plan.lacksCallers();
     stage = plan.stage();
   }
 

@@ -78,10 +78,6 @@ public final class Seeder implements Role, Observer<World> {
   private int leftToOthers;
   private boolean askedToDrain;
   private boolean hasLastMap;
-
-  /** Whether its {@link HeatMap#ANNOUNCEMENT} has had no map yet. */
-  private boolean owesMap;
-
   private long compiledAtNs = System.nanoTime();
   private long nextReportNs = System.nanoTime();
 
@@ -141,18 +137,8 @@ public final class Seeder implements Role, Observer<World> {
     }
     // Read first, so that the entries of that drain are published by the time it counts.
     boolean isDrained = askedToDrain && !reader.drains;
-    boolean lacksCallers = reader.lacksCallers;
-    if (lacksCallers && !owesMap && !isInCache(HeatMap.ROUTINE)) {
-      owesMap = true;
-      publish(HeatMap.ANNOUNCEMENT, new HeatMap(), nowNs);
-    }
     for (CompileReader.Finished next = reader.poll(); next != null; next = reader.poll()) {
       publish(next, nowNs);
-    }
-    if (owesMap && !lacksCallers) {
-      owesMap = false;
-      publishMap(/* isLast= */ true, nowNs);
-      endAnnouncement(nowNs);
     }
     if (nowNs - nextReportNs >= 0) {
       nextReportNs = nowNs + REPORT_NS;
@@ -164,9 +150,6 @@ public final class Seeder implements Role, Observer<World> {
       if (thread.isAlive() && !reader.isFinishing()) {
         publishMap(/* isLast= */ isDrained && !hasLastMap, nowNs);
         hasLastMap |= isDrained;
-        if (isDrained || reader.isThrough) {
-          endAnnouncement(nowNs);
-        }
         if (sharing.startOverIfRetired()) {
           startOver();
         } else {
@@ -204,7 +187,6 @@ public final class Seeder implements Role, Observer<World> {
     survey.forgetMaps();
     askedToDrain = false;
     hasLastMap = false;
-    owesMap = false;
     standing.startOver();
   }
 
@@ -250,31 +232,19 @@ public final class Seeder implements Role, Observer<World> {
     survey.add(finished.compileId(), finished.entry().image().symbols()[0]);
   }
 
-  private boolean isInCache(String routine) {
-    return sharing.bestGrade(sharing.number(routine)) != Grade.NONE;
-  }
-
-  /** Its own, or that of a seeder that was stopped. A small service never gets a real map. */
-  private void endAnnouncement(long nowNs) {
-    if (isInCache(HeatMap.ANNOUNCEMENT) && !isInCache(HeatMap.ROUTINE)) {
-      publish(HeatMap.ROUTINE, new HeatMap(), nowNs);
-    }
-  }
-
+  /**
+   * A map comes first in a pack, as it says where the code is to go in. One from before all hot
+   * code is there would call the rest of that cold.
+   */
   private void publishMap(boolean isLast, long nowNs) {
-    HeatMap map = owesMap ? null : survey.draw(isLast);
+    HeatMap map = reader.stage.lacksHotCode() ? null : survey.draw(isLast);
     if (map != null) {
       reader.profileWriter.hear(map);
-      publish(HeatMap.ROUTINE, map, nowNs);
+      int number = sharing.number(HeatMap.ROUTINE);
+      int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
+      sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
+      unsaved.set(number);
     }
-  }
-
-  /** It comes first in a pack, as it says when and where the code is to go in. */
-  private void publish(String routine, HeatMap map, long nowNs) {
-    int number = sharing.number(routine);
-    int grade = Math.max(Grade.FULL, sharing.bestGrade(number) + 1);
-    sharing.publish(number, map, grade, Integer.MAX_VALUE, nowNs);
-    unsaved.set(number);
   }
 
   private boolean isAllSaved() {
@@ -307,9 +277,6 @@ public final class Seeder implements Role, Observer<World> {
     boolean hasFailed = !succeeds && !ending.isSignalled();
     boolean isComplete =
         !hasFailed && reader.complete && !reader.isCutShort && reader.sawServiceCode;
-    if (isComplete) {
-      endAnnouncement(System.nanoTime());
-    }
     if (succeeds && owesCode && evidence.isEmpty() && !reader.complete && !standing.hasGivenUp()) {
       setup.log.println("fleetwarm: this seeder ends before all that is hot is compiled");
     }

@@ -30,7 +30,7 @@ final class Pack implements Receiver {
       pack.whole.await();
       synchronized (pack) {
         for (Received entry : pack.entries) {
-          if (!List.of(HeatMap.ROUTINE, HeatMap.ANNOUNCEMENT).contains(entry.routine())) {
+          if (!entry.routine().equals(HeatMap.ROUTINE)) {
             latest.merge(entry.routine(), new Copy(entry), (a, b) -> a.grade > b.grade ? a : b);
           }
         }

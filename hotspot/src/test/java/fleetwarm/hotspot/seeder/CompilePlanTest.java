@@ -303,17 +303,6 @@ class CompilePlanTest {
   }
 
   @Test
-  void lacksCallers_fromTheEndOfTheWait_untilTheHottestAreThrough() {
-    RecordedJit jit = afterAWait("9000 0 5\n".repeat(20));
-    assertThat(jit.plan.lacksCallers()).isTrue();
-
-    jit.runUntil(() -> !jit.plan.lacksCallers());
-
-    assertThat(jit.entries).hasSizeGreaterThan(20 - 2 * HottestFirst.BACKLOG);
-    assertThat(jit.plan.hasHottest()).isFalse();
-  }
-
-  @Test
   void tryAgain_ends() {
     RecordedJit jit = new RecordedJit(THREE_HOT);
     for (int i = 0; i < CompilePlan.MOST_TRIES; i++) {
