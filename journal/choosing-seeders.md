@@ -4,6 +4,8 @@
 that start at once, while nodes are slow, without making a start wait. The small runtime's lottery let 32 instances compile each routine 21 times, because each
 drew its lot before it knew of the others.
 
+There has been [one place in place of two](sharing-the-hot-list.md) since this was written.
+
 ## Who decides
 
 | Option | Verdict |
