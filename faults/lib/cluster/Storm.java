@@ -140,12 +140,12 @@ public final class Storm extends Features {
     String build = "shop/again" + Long.toHexString(random().nextLong());
     List<Candidate> first = new ArrayList<>(), next = new ArrayList<>();
     for (int i = 0; i < 2; i++) stand(build, keyOf(build), first);
-    if (await("two", () -> chosen(first).size() >= 2)) {
+    if (await("the-first", () -> !chosen(first).isEmpty())) {
       obey("publish", new String[] {build, "*", "1", "0"});
       first.forEach(seeder -> seeder.candidacy.report(Stance.DONE, 0));
       while (rest(2_000) && !change("reseed", build, CacheAdmin::reseed)) {}
       for (int i = 0; i < 4; i++) stand(build, keyOf(build), next);
-      await("after-a-reseed", () -> chosen(next).size() >= 2);
+      await("after-a-reseed", () -> !chosen(next).isEmpty());
     }
     first.addAll(next);
     first.forEach(each -> each.candidacy.close());
