@@ -51,6 +51,7 @@ For a static variable, the readers are all functions that refer to it in the dis
 | Sockets, pipes and the scratch file | Children, and the limit on descriptors | All are closed at an exec. Our jar is open as the JDK's own jars are. |
 | The service's descriptors in our child | The service's peers | [Closed by the child](bugs/counters-reader-keeps-the-services-sockets.md) |
 | The keeper of the scratch file | `ps`, and whoever waits for a control group to empty | [An orphan that ends with the service](bugs/frozen-disk-holds-up-an-instance.md) |
+| The turns of the service's threads, which [yield to ours](right-of-way.md) in the interpreter | The scheduler | Harmless: a thread cannot tell that from being preempted. |
 | Signal handlers | | We install none. A would-be seeder replaces the JDK's table of signals with one that notes each lookup. |
 | The properties `fleetwarm.*` | Any code | Cleared before the service's. `jps -v` and JVMTI still show the options. |
 | The environment, between two starts of `java` | Other preloaded libraries | [Passed on as it came](bugs/preload-runs-another-injector-twice.md), but for our own variables |

@@ -10,6 +10,6 @@
 
 To open the whole segment once, and single pages from then on, would be quicker. But a profiler that starts during a change would still find pieces. Writing through `/proc/self/mem` changes no mapping, but a kernel may forbid it. We built neither.
 
-**Cost.** An instance's start makes 104 such calls of `mprotect`, nearly all on the agent's thread. Under `strace` on a crowded machine they took 14 to 28 ms together. The kernel counts the text's 17 MB as committed memory, which matters only with `vm.overcommit_memory=2`.
+**Cost.** An instance's start makes 104 such calls of `mprotect`, nearly all on the agent's thread. Under `strace` on a crowded machine they took 14 to 28 ms together. The text [now stays open](../a-warm-starts-remainder.md#what-was-kept) while the tripwires are laid, which spares most of that. The kernel counts the text's 17 MB as committed memory, which matters only with `vm.overcommit_memory=2`.
 
 **Tests.** `faults/agent/profiler-cannot-start-beside-the-agent`, and `service-reads-the-agents-changes`, which compares the mappings.
