@@ -11,10 +11,12 @@ import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.Bytecode;
 import fleetwarm.hotspot.vm.Kits;
 import fleetwarm.hotspot.vm.Loaders;
+import fleetwarm.hotspot.vm.MethodWords;
 import fleetwarm.hotspot.vm.Redefined;
 import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmSymbol;
 import java.util.List;
 
 /**
@@ -36,6 +38,10 @@ public final class NanChecks {
   /** The other intrinsics of {@link Math} only move bits, or are the interpreter's own code. */
   private static final List<String> METHODS =
       List.of("floor", "ceil", "rint", "min", "max", "fma", "pow", "signum");
+
+  /** Many large methods inline their sums with a load factor, and no loop over vectors does. */
+  private static final List<String> MAPS =
+      List.of("java/util/HashMap", "java/util/concurrent/ConcurrentHashMap");
 
   private final Word key;
 
@@ -172,6 +178,11 @@ public final class NanChecks {
     Label outermost = p.label();
     Word hasLoops = p.variable(Word.ZERO);
     Word frame = Kits.stateOf(p, parser);
+    Word innermost = p.load(p.load(frame, Unpublished.STATE_METHOD), Unpublished.CI_SUBJECT);
+    Word holder = MethodWords.nameOfHolder(p, innermost);
+    for (String map : MAPS) {
+      p.jumpIf(holder, Test.EQUAL, Word.of(VmSymbol.intern(map)), target);
+    }
     Label next = p.here();
     Word view = p.load(frame, Unpublished.STATE_METHOD);
     p.set(hasLoops, p.or(hasLoops, p.call(Unexported.CI_METHOD_HAS_LOOPS, view)));
