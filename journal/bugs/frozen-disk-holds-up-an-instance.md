@@ -20,6 +20,6 @@
 
 **Left.** The keeper itself is stuck until the disk is back. So whoever waits for all of a container's or a unit's processes still waits, though the service's ports, locks and memory are free. If `java` is a container's first process, the keeper is a thread, because an orphan would be the service's child and the kernel would wait for it anyway. An overlay has no `RWF_NOWAIT`, so a read there still waits.
 
-**Cost.** While the file exists: one more process of a few pages, two more descriptors, and 1 MiB of shared memory. Each chunk is copied once more.
+**Cost.** While the file exists: one more process of a few pages, two more descriptors, and 1 MiB of shared memory. Each chunk is copied once more. On one core a pack of 60 MB took 322 to 375 ms against 341 to 456 before, in five alternating runs.
 
 **Tests.** `faults/agent/frozen-disk-holds-up-an-instance` and `hung-read-delays-a-revocation` run only by hand, since a killed run leaves a frozen device or a control group. `service-writes-our-file-itself` is their quick form. We saw all three fail without the fix.

@@ -12,6 +12,6 @@
 
 **Left.** A guessed store into a handle's form, or into the objects behind a handle, such as its member or its type. An id from JVMTI was thought to be unheard too, but is heard in any class that has a static, and we saw that work for a bound argument.
 
-**Cost.** Each store through a native method of `Unsafe` enters the VM once more. A library's compiled store into an object of unknown type has two more comparisons.
+**Cost.** Each store through a native method of `Unsafe` enters the VM once more. A library's compiled store into an object of unknown type has two more comparisons. A loop of nothing but such stores took 0.9 to 1.0 ns for each against 0.5 to 0.8, in three alternating runs on a busy machine.
 
 **Tests.** `faults/claims/guessed-field-of-a-handle-is-trusted` and `guessed-field-of-a-handle-is-set-by-hot-code`, which we saw fail without the fix. `field-of-a-handle-is-set-by-an-id-from-jvmti` passed before too.

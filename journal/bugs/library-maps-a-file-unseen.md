@@ -16,6 +16,6 @@
 
 **Left.** Native code that has no native method at all, and hands Java a mapping by a call of its own, is not seen.
 
-**Cost.** A service that calls any native library now compiles its methods with raw accesses for itself, as one that maps a file always did. We first counted Netty's native transport too. Quotes uses it, and then turned away about 640 entries in place of 8. On one core its start lost 6.5, 7.5 and 8.2 s against 5.7, 6.1 and 6.3, and it settled at 106 to 112% of plain `java` against 112 to 113, with one seeder each. So that one library is now known by its name: the releases that we looked at import no `mmap`, have no `syscall` instruction, and start no thread. The same cost remains for a service on Netty that also calls another library, as for TLS or compression.
+**Cost.** An empty program took 100.8 ms against 100.5, in the medians of 40 alternating starts. A service that calls any native library now compiles its methods with raw accesses for itself, as one that maps a file always did. We first counted Netty's native transport too. Quotes uses it, and then turned away about 640 entries in place of 8. On one core its start lost 6.5, 7.5 and 8.2 s against 5.7, 6.1 and 6.3, and it settled at 106 to 112% of plain `java` against 112 to 113, with one seeder each. So that one library is now known by its name: the releases that we looked at import no `mmap`, have no `syscall` instruction, and start no thread. The same cost remains for a service on Netty that also calls another library, as for TLS or compression.
 
 **Tests.** `faults/claims/library-maps-a-file-unseen`, which we saw fail without the fix. `library-maps-a-file` and `preloaded-library-wraps-mmap` now read a direct buffer until their code is in, where they read a library's memory before. `nettys-transport-turns-code-away` shows that its code stays.
