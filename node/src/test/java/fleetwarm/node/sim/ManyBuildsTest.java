@@ -112,6 +112,7 @@ class ManyBuildsTest {
   }
 
   private static Hash fingerprint(int number) {
-    return Hash.wrap(ByteBuffer.allocate(Hash.BYTES).putInt(number + 1).array());
+    return Hash.wrap(
+        ByteBuffer.allocate(Hash.BYTES).putInt(number + 1).putInt(31 * number).array());
   }
 }
