@@ -21,14 +21,14 @@ The design had four bounds. A node keeps its one port. It must stand the clients
 
 1. **Peers.** Their connections are on the peers' own event loop. On the replica's thread, clients' requests wait in a `Lane` that lets 16 stand before a peer's.
 2. **The connections that it has,** and so heartbeats. Reads wait in lanes too, so that 32 stand before a channel's turn, and one hint or scrape. A late loop owes a connection one heartbeat at most. Heartbeats go by the clock.
-3. **New connections that are urgent:** starts, publishes, fetches, commands and probes.
+3. **New connections that are urgent:** publishes, fetches, commands and probes. Starts have a line of their own, which the polls of a build join while it is being revoked.
 4. **Other new connections,** the newest first.
 
-The `Door` makes that order on one port. Its thread accepts a connection, reads its first kilobyte, and puts it in a line. An event loop takes 64 urgent callers and 16 others in one of its rounds. While the kernel's queue is long, the door does next to nothing but empty it, because a peer may stand in it. A caller that hangs up in a line is closed there, and never costs a pipeline, a decryption or an answer.
+The `Door` makes that order on one port. Its thread accepts a connection, reads its first kilobyte, and puts it in a line. An event loop takes 64 urgent callers, 64 starts and 16 others in one of its rounds. While the kernel's queue is long, the door does next to nothing but empty it, because a peer may stand in it. A caller that hangs up in a line is closed there, and never costs a pipeline, a decryption or an answer.
 
 A waiting follower gets no refusal, on purpose. A client of 160ad050 that is refused comes back after 1.2 s. One that hears nothing waits for up to 12 s on the connection that it has. Silence also keeps the 2 s best, since the request is there when the node has time.
 
-The header that marks a request as urgent is not sealed. So each line has room of its own, and a caller that lies gains only a place in the other line.
+The door opens a short request to see what it is. A long one is known only by a header, which is not sealed. So each line has room of its own, and a caller that lies gains only a place in the other line.
 
 ### Every queue has a bound
 
@@ -47,7 +47,7 @@ A bound alone would leave a node full of dead requests. So those are also droppe
 
 Publishes and reports are never dropped, as an instance that has just exited still means them. A reset connection used to give back its share of `BodyBudget` while its request was queued. It now keeps that until the answer.
 
-### A follower has one budget
+### A client has one budget
 
 The 2 s set a floor that no budget can go under. After an outage an entry may be saved at once, so a follower must try again within 1.6 s, and must try one node more than a minority. Backing off to 30 s, as a review proposed, would break the promise. So `Budget` governs only what lies above the floor:
 
@@ -55,11 +55,13 @@ The 2 s set a floor that no budget can go under. After an outage an entry may be
 - Hedges that have replaced a held poll take tokens too. A follower in debt sits out one lost heartbeat, and so waits 1.2 s in place of 0.8. With two dead nodes of five, it then has an entry after 1.4 s.
 - A node that has named a delay is left alone for that long.
 
+The publisher, bids, fetches and reports [draw on the same tokens](bugs/only-the-follower-had-a-budget.md).
+
 So the nodes do most of the work, and the budget only keeps a crowd from moving without cause.
 
 ### No request walks all builds
 
-`Shelf.loggedAfter` gives the builds that have changed. `Kinship` keeps its lists from that, for the nearest build and for inherited profiles, and so do a publish's stamps.
+`Shelf.loggedAfter` gives the builds that have changed. `Kinship` keeps its lists from that, for the nearest build and for inherited profiles, and so do a publish's stamps, [statuses, scrapes and retires](bugs/requests-walk-all-builds.md).
 
 ## What was tried
 
@@ -111,6 +113,61 @@ The followers were the new ones in both columns, so the budget alone does not en
 - *Heartbeats from a late node, with a flag.* A client of 160ad050 would take them for good ones, and miss the 2 s.
 - *Keeping the connections of nodes that refuse.* A follower would then hold five places in an outage, and fill the nodes.
 
+## Three times the calm load
+
+`faults/cluster/thrice-the-calm-load-stops-the-cache` gives nodes so little of one core that a load takes 60 to 85% of it. It triples the load for a minute, revokes two builds, pauses a minority for 10 s, and goes back. Each row is one run, on three cores of a machine whose load was 50 to 170. The first four rows had no pause, one `revoke`, and smaller herds and publishes.
+
+| The calm load | Code | Worst save; fetch; start (s) | Each `revoke` (s) |
+| --- | --- | --- | --- |
+| 4,000 followers | Before | 1.3; 1.5; 1.5 | 8.9 |
+| 40 starts a second | Before | 0.3; 0.3; 0.5 | 4.0 |
+| 20 publishers, 0.4 MB a second | Before | 0.3; 0.5; 0.6 | 3.6 |
+| 1,500 followed builds, of 4,500 | Before | 6.7; 3.3; 7.5 | **Failed** |
+| The same | Indexes | 3.0; 2.8; **14.5** | **56**; 23 |
+| The same | And a status by digits | 2.6; 2.8; **16.1** | **51**; **no confirmation** |
+| The same | And notes read ahead, first heartbeats, and a revoked build's polls first | 2.0; 2.9; 8.8 | 9.2; 24 |
+| 4,000 followers of 160ad050 | The same | 1.8; 1.7; 1.4 | 6.7; 14 |
+| 100 starts a second | The same | 0.7; 3.2; 5.6 | 11; 9.6 |
+| The same | And a line for starts, and polls out of step | 0.6; 2.2; 2.2 | 6.5; 9.2 |
+| 12 publishers, 0.5 MB a second | The same | 0.2; 0.4; 0.4 | 2.6; 2.6 |
+| 4,000 followers at five nodes | The same | 1.9; 1.2; 0.9 | 6.8; 8.2 |
+
+No node died, and the probe was calm within 10 s of each overload's end. The tool's times include its own start on two full cores.
+
+What these runs do not show:
+
+- **The clients had only two cores,** which they filled in most storms. With more they would press harder.
+- **Three times the load is less than three times the work.** A third of a core compiles for minutes, and that counts in the calm load. The five nodes even served all 12,000 followers calmly in the end. Publishers send larger batches, and never reached the pacer's floor.
+- **The slow starts beside many builds have no fix of their own.** They come while 3,000 other builds start within four seconds, and wait for those builds' packs. 8.8 s is near the case's limit of 10.
+
+## Relapses
+
+The first runs fell into a storm as soon as the nodes were limited, with no fault. We blamed [the first heartbeat](bugs/first-heartbeat-comes-late.md), fixed that, and the storm stayed. Its cause was that [all followers renewed their polls together](bugs/crowd-renews-its-polls-in-step.md). The simulation then showed both, once it watched for two minutes and not for ten seconds. After a pause of all three nodes, so many of the last nine stretches of 10 s had a follower that heard nothing for 2 s:
+
+| The calm load | Neither fix | First heartbeats | Out of step | Both |
+| --- | --- | --- | --- | --- |
+| 62% | 5 | 0 | 0 | 0 |
+| About 71% | 8 | 0 | 0 | 0 |
+| About 78% | 8 | 4 | 6 | 0 |
+| 85% and more | 9 | 8 | 9 | 8 |
+
+Clients of 160ad050 get only the first fix.
+
+**No gain:** passing over a channel's idle polls when another one is renewed. 10,000 followers took about 1% of a core either way.
+
+## The earlier cases again
+
+They need seven cores and had three, so they ran with fewer followers, once each.
+
+| Case | Load | Result |
+| --- | --- | --- |
+| The restart | 4,000 followers | Saved again after 29 s, and after 19 with none |
+| The pause | 4,000 followers of 160ad050, at 83% | No probe was late, and the storm ended in 20 s. |
+| The hung disks | 6,000 followers | No node died, and no probe was late 15 s later. |
+| The herd beside 10,000 builds | 800 instances on two cores | No verdict: its control was late, by 3.5 s. |
+
+The hung disks had first run with 14,000 followers before these changes, at idle priority on a full machine. That run failed, as two nodes got 2% of a core after the disks were back.
+
 ## What it costs
 
 **A start.** A new connection passes one more thread. In 3,000 alternating calls of `GET /live` on new connections, on four crowded cores, the median was 0.36 ms against 0.33 at 160ad050, and the p99 4.1 against 3.2. `record-misses-the-deadlines` had a start's delay at 48 ms in the median and 79 at worst, on both.
@@ -119,15 +176,34 @@ The followers were the new ones in both columns, so the budget alone does not en
 
 **An outage.** While all of five nodes are dead or refuse, a follower makes about 2.7 requests a second in place of 1.7. While all are silent, it makes at most 20 a minute in place of 25.
 
-**Old clients' fetches, starts and commands** wait among the followers while a storm lasts.
+**The later changes.** Five nodes shared one core, and the code before and after took turns three times. The later build also has other work of the same day. Of 200 starts in four seconds, which nearly filled that core, the median had its pack after 239, 265 and 313 ms before, and 260, 279 and 261 ms after. With two nodes paused under 2,000 followers, a build's last follower had an entry after 1.29, 1.25 and 1.09 s before, and 1.32, 1.14 and 1.15 s after. Its median follower had it after 11 to 32 ms before, and 57 to 98 ms after, which is within one beat and was not traced.
+
+## What no design can mend
+
+- **One of three nodes is down, and another restarts.** The restarted node cannot tell its disk from an old one, which may lack an entry that only it and the missing node had. To answer polls would break the third promise for a fault that is within the model. Five nodes stand this.
+- **Nodes of 0.6 do not slow their publishers.** A majority of them saves without any newer node.
+- **[Nodes without CPU time](bugs/starved-nodes-answer-late.md)** meet no deadline.
+- **Some publishes are refused under overload.** A queue with a bound must refuse, or stop reading. [Quiet seeders now pass](bugs/quiet-seeder-waits-behind-busy-ones.md), and the others wait for the delay that a node names.
+- **A poll's answer has no bound of its own,** since it must bring all that was saved before. It is sent from files in segments, each of which the follower keeps as it comes, and side polls hear of a revocation meanwhile.
 
 ## What is left
 
-1. **Spread the heartbeats over the beats.** All go out in one burst, which takes 0.3 s at three quarters of a core. A new poll's first heartbeat can then be late, which probably caused the relapse at 76%.
-2. **Pace the door by the heartbeats.** It lets 16 in for each round of a loop, even while late heartbeats drive out the followers that the node has. With old clients above three quarters of a node's time, recovery is therefore slow and has little margin.
-3. **One budget for the whole client.** It covers the follower and its side polls. The publisher, the candidacy and fetches still back off by themselves, and only a race heeds a named delay.
-4. **A revoked build's instances** still poll about once a second, now with jitter. Their confirmation should hold for as long as their long poll does.
-5. **Work that still grows.** A status, a scrape and a retire's pins walk all builds, and a status and a census all followers. A turn walks its channel's held polls, up to ten times a second. The replica's thread still sorts each beat's polls into channels.
-6. **`Usage.touch`** can read the store on an event loop, for a build that the node has not seen used.
-7. **Positions in the middle of an answer,** so that a broken download can go on at any node.
-8. **The limits on separate machines.** Nothing here ran at three times a calm load, on more than one machine, or with over 14,000 followers. The manual's advice on sizing still rests on the earlier run.
+1. **Pace the door by the heartbeats.** Above 80% of a node's time, recovery is still slow. So the 85% stay in the promise, and [the failover of busy nodes](bugs/failover-of-busy-nodes-is-late.md) stays open. It was not run again.
+2. **The kernel's queue has no order.** At 1,400 connections a second on a fifth of a core, `/ready` sometimes still took over 2 s.
+3. **Work that still grows.** A census and a scrape walk the followers, and each beat the followed builds. `revoke` of a name lists all builds, after it has saved the revocation.
+4. **[A lost voter](bugs/open-retire-keeps-its-build-from-saving.md)** still blocks its build.
+5. **Not tried:** threads that the clients of a JVM share, [a herd at a slow node](bugs/herd-stays-at-a-slow-node.md), and a read from a lagging relay that gives way to side polls.
+6. **The limits on separate machines.** The question is at which load five nodes of full cores stop keeping the 2 s, and whether three times that breaks them. `faults/lib/crowd/load.py` drives one JVM of clients against any nodes. With `CACHE` and `KEY` set, and `N` as each client machine's number:
+
+   ```sh
+   load() { faults/lib/crowd/load.py ./fleetwarm "$CACHE" "$KEY" "$@"; }
+   load 'fill 0 20 0 3000 4000 4' 'fill 10000 10000 0 2 500 32'       # once: packs, and many builds
+   load 'probe 99999 600' 'watch 600'                                 # on a quiet machine
+   load 'follow 3000 0 20 200' "follow 1000 $((100 + N)) 1 200" \
+     "seed $((100 + N)) 300 1000 5 4000" "feed $((100 + N)) 30"       # followers, and each one's entries
+   load 'churn 0 8 20 30 300'                                         # herds
+   load "flood $((1000 * (N + 1))) 12 1000 40000 300"                 # publishers
+   load "follow 1500 $((10000 + 1500 * N)) 1500 100" 'sleep 300'      # followed builds
+   ```
+
+   Raise the load by adding JVMs. Meanwhile pause two nodes, restart all, and wipe one.

@@ -8,6 +8,8 @@
 
 **Fix.** Starts have a line of their own. So do long requests that are not marked as urgent, which are mostly reports.
 
+In one run each, the worst start then fell from 5.6 to 2.2 s, and the worst fetch to 2.2 s. `/ready` was still late at times, probably in the kernel's queue.
+
 **Cost.** A loop's round can take 64 more connections.
 
 **Test.** `DoorTest.probe_behindAHerdOfStarts...`.
