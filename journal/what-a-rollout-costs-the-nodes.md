@@ -60,3 +60,55 @@ Real seeders gather for 250 ms already, so the second point above holds only for
 | An instance's wait between reports doubles, from 3 s to 48 | Not timed, as the lab's instances install all at once. In 145 s it sends 6 reports at most, in place of 48. |
 
 What is left is flat: sockets 20%, feeds 20%, commits 15%, C2 14% and the replica 14%.
+
+## A third look
+
+The aim was 0.5 s a start without the recorder. **It is probably missed.** At d3e7e2b4 the large rollout cost the nodes 2.19 s a start with the recorder, against 2.4 before. They used 0.16 cores while idle, against 0.47. They used 1.3 to 1.5 for the recorder alone, 1.8 to 2.1 in the steady rollout, and 4.9 in the seeding. So the recorder is about 1.3 s of the 2.19, by arithmetic, and 0.9 s is left.
+
+### The replay
+
+Five new nodes and real clients shared two cores of a crowded Intel machine. Twelve seeders published a tenth of payments' real entries for two builds in 50 s. Instances started at 1.33 a second for 110 s, and followed, bid, reported and measured. Old and new alternated. The new nodes also had that day's changes for overload.
+
+| CPU-seconds of five nodes | Before | After |
+| --- | --- | --- |
+| The first 60 s, with the seeding | 88.8, 88.2, 88.8 | 91.1, 82.6, 87.7 |
+| The next 58 s | 25.7, 31.2, 29.0 | 22.6, 21.2, 22.9 |
+| Of that: calls between peers, and the replica | 9.1, 11.0, 10.7 | 6.0, 5.8, 6.2 |
+| Planning and building packs | 3.6, 5.1, 4.5 | 1.6, 1.3, 1.6 |
+| Clients' sockets, and the door | 4.2, 4.8, 4.5 | 6.1, 5.7, 6.1 |
+| The nodes' own compilers | 4.6, 5.3, about 4.8 | 4.8, 4.3, about 4.9 |
+| Idle, in the first three minutes; one run side by side | 25.2, 16.4, 13.8 | 17.1, 10.7, 9.4 |
+
+**The seeding filled both cores, so its row shows nothing.** Busy nodes take larger batches, and every design then uses what there is. With all of the entries, feeds and packs were half of the time, and deflate two thirds of those. We did not find why the clients' sockets got dearer.
+
+### What was changed
+
+Apart from the idle nodes and deflate, these were timed only together.
+
+| Change | Why |
+| --- | --- |
+| While all members are ready, idle pulls, the pulse, heartbeats and renewed polls share two rounds a second. The replica ticks half as often. | Five idle nodes made 140 calls a second. Each wakes six threads and runs cold code, for nearly 1 ms in all. |
+| A node tells of a build's next use after 2 s, and of its first at once. | Every poll was news, and every peer passed it on. |
+| A needless plan doubles the pause too, and a large pack stays until a fiftieth of its plan has changed. | Reports never stop, and a plan that changed nothing did not lengthen the pause. So planning took up to a thirtieth of a core for each cohort at each node. |
+| A channel with nothing to do takes no turns. | Each that had a pack took ten a second. |
+| Feeds use deflate's first level. | 405 ms in place of 577 for payments' 22 MB, and 6% more bytes. |
+| A publisher brings light parts along once a node has lacked any. | Two cohorts share 89% of their parts. So a parcel lacked a few, and its code went twice. |
+
+### What lost, or was not built
+
+| Design | Result |
+| --- | --- |
+| Thresholds for C2 twenty times as high | 32 s in place of 24 after the seeding, in one run. Code stays in the profiling tier. |
+| C1 alone | Idle nodes took 10.9, 7.3 and 6.9 s. But AES and SHA need C2, and so does a busy node. |
+| Compress each entry once, and splice it into every feed | Not built. It would halve the feeds' time, but entries alone deflate to 11.0 MB where a stream has 9.4, and the early starts pay for those bytes. |
+| One feed for all cohorts | Not built. Each cohort's pack must still be extended for each start, which compresses the same entries. |
+| Ask only a majority in each round | Not built. By arithmetic it saves 0.04 s a start, and a failure would delay a read. |
+
+### What stands in the way
+
+- Each node compresses every new entry about four times: for three cohorts, and for the followers of their earlier packs. Each builds the same packs.
+- A publish costs the five nodes 10 to 15 ms here, however small it is, and a seeder sends four a second.
+- A start makes twelve measurements, each on a new connection to every node, and about 15 fetches, each with a round.
+- New nodes compile their own code for a quarter of the seeding's time.
+- Stored packs are not synced. The large rollout's power loss cut them all short, and the nodes then took 3.8 cores.
+- A burst from dozens of seeders was not timed, as two cores are late whatever the pacer does.

@@ -10,7 +10,7 @@
 
 **Cost.** A second copy of the pack on disk for that minute.
 
-**What stays.** The case then still failed in 4 of 11 runs. In the two that were traced, its download began within a second of the seeding, before the build's pack was stored. It then reads an early pack and the feed after it, which do not outlast the node. A newcomer now reads the next pack as it grows, if the build has doubled since the present one. That costs at most twice the last pack's work in all. Up to half of a download can still be entries after the pack, and a restart in those starts it over. Also, a follower that moves to another node starts over if that node's pack differs. It would have to tell which entries it has, and the node to build a pack for each such follower, just when a herd has lost a node. That is another protocol, and was not tried.
+**What stays.** The case then still failed in 4 of 11 runs. In the two that were traced, its download began within a second of the seeding, before the build's pack was stored. It then reads an early pack and the feed after it, which do not outlast the node. A newcomer now reads the next pack as it grows, if the build has doubled since the present one. That costs at most twice the last pack's work in all. Up to half of a download can still be entries after the pack, and a restart in those starts it over. Also, a follower that moves to another node starts over if that node's pack differs. It would have to tell which entries it has, and the node to build a pack for each such follower, just when a herd has lost a node. That is another protocol, and was not tried. Nodes that planned with the same entries now [have packs that agree](../packs-that-agree.md), whatever few reports they had.
 
 **What failed.** Packs in the order of arrival, so that a build which grows keeps its pack's beginning. The case then passed. But a pack must bring [the hottest routines first](../../docs/guarantees.md),
 and nodes get entries in different orders, so a follower that moves would always start over.
