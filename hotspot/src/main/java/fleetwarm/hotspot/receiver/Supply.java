@@ -12,10 +12,10 @@ final class Supply {
   static final int BEHIND = 10;
 
   /** About how long one busy core takes to profile and compile a byte of an entry's code. */
-  static final long SPARED_NS_PER_BYTE = 6_000;
+  static final long SPARED_NS_PER_BYTE = 10_000;
 
-  /** A seeder's largest compiles and the feed's pauses take most of this. */
-  static final long LONGEST_RESPITE_NS = 2_000_000_000L;
+  /** What has been spared before counts no more. */
+  static final long MOST_SPARED_NS = 2_000_000_000L;
 
   private int routines;
 
@@ -24,7 +24,8 @@ final class Supply {
 
   private int routinesAtWindow;
   private long windowNs;
-  private long respiteEndNs;
+  private long sparedUntilNs;
+  private long progressNs;
   private int promptInstalls;
   private int inPack;
   private boolean hasPack;
@@ -32,7 +33,8 @@ final class Supply {
 
   Supply(long nowNs) {
     windowNs = nowNs;
-    respiteEndNs = nowNs;
+    sparedUntilNs = nowNs;
+    progressNs = nowNs;
   }
 
   /**
@@ -47,6 +49,7 @@ final class Supply {
       windowNs = nowNs;
       routinesAtWindow = routines;
     }
+    progressNs = routinesNow > routines ? nowNs : progressNs;
     // A respite keeps the queue short.
     boolean isBehind = backlog >= BEHIND || (inPack > 0 && respiteNs(nowNs) > 0);
     isOverdue |= routinesNow > routines && isBehind;
@@ -65,18 +68,20 @@ final class Supply {
    */
   void installed(int number, int sparedBytes, long nowNs) {
     promptInstalls += number < prompt ? 1 : 0;
-    if (number >= inPack) {
-      long earnedNs = Math.max(0, respiteNs(nowNs)) + sparedBytes * SPARED_NS_PER_BYTE;
-      respiteEndNs = nowNs + Math.min(earnedNs, LONGEST_RESPITE_NS);
+    if (number >= inPack && sparedBytes > 0) {
+      long sparedNs = Math.max(0, sparedUntilNs - nowNs) + sparedBytes * SPARED_NS_PER_BYTE;
+      sparedUntilNs = nowNs + Math.min(sparedNs, MOST_SPARED_NS);
+      progressNs = nowNs;
     }
   }
 
   /**
    * For how long C2 may yet leave the hot methods to a seeder. That is never longer than the code
-   * from the feed has spared it, so the instance does not fall behind one that compiles all itself.
+   * from the feed has spared it, and it ends as soon after the last entry as the {@link Brake}
+   * does.
    */
   long respiteNs(long nowNs) {
-    return respiteEndNs - nowNs;
+    return Math.min(sparedUntilNs - nowNs, progressNs + Brake.HOLD_NS - nowNs);
   }
 
   /** Only these are worth the brake. To wait for the others would be to wait for the cache. */

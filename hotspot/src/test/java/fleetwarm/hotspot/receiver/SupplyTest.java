@@ -56,15 +56,31 @@ final class SupplyTest {
   }
 
   @Test
-  void respite_codeFromTheFeed_lastsAsLongAsItHasSparedUpToALimit() {
+  void respite_codeFromTheFeed_lastsAsLongAsItHasSpared() {
     arrive(1, true, 0);
     arrive(3, true, 0);
     supply.installed(1, 1_000, nowNs);
     supply.installed(2, 2_000, nowNs);
     assertThat(supply.respiteNs(nowNs)).isEqualTo(3_000 * Supply.SPARED_NS_PER_BYTE);
+  }
 
-    supply.installed(3, 10_000_000, nowNs);
-    assertThat(supply.respiteNs(nowNs + Supply.LONGEST_RESPITE_NS)).isZero();
+  @Test
+  void respite_cacheFallsSilent_endsInTimeAndBeginsAgainWithTheNextEntry() {
+    arrive(1, true, 0);
+    arrive(1, true, 0);
+    supply.installed(1, 10_000_000, nowNs);
+    assertThat(supply.respiteNs(nowNs)).isPositive().isLessThan(200_000_000);
+
+    arrive(0, true, 0);
+    arrive(0, true, 0);
+    assertThat(supply.respiteNs(nowNs)).isNegative();
+
+    arrive(1, true, 0);
+    assertThat(supply.respiteNs(nowNs)).isPositive().isLessThan(200_000_000);
+
+    nowNs += Supply.MOST_SPARED_NS;
+    arrive(1, true, 0);
+    assertThat(supply.respiteNs(nowNs)).isNegative();
   }
 
   @Test
