@@ -76,7 +76,7 @@ Five new nodes and real clients shared two cores of a crowded Intel machine. Twe
 | Of that: calls between peers, and the replica | 9.1, 11.0, 10.7 | 6.0, 5.8, 6.2 |
 | Planning and building packs | 3.6, 5.1, 4.5 | 1.6, 1.3, 1.6 |
 | Clients' sockets, and the door | 4.2, 4.8, 4.5 | 6.1, 5.7, 6.1 |
-| The nodes' own compilers | 4.6, 5.3, about 4.8 | 4.8, 4.3, about 4.9 |
+| The nodes' own compilers | 4.6, 5.3, 4.8 | 4.8, 4.3, 4.8 |
 | Idle, in the first three minutes; one run side by side | 25.2, 16.4, 13.8 | 17.1, 10.7, 9.4 |
 
 **The seeding filled both cores, so its row shows nothing.** Busy nodes take larger batches, and every design then uses what there is. With all of the entries, feeds and packs were half of the time, and deflate two thirds of those. We did not find why the clients' sockets got dearer.
