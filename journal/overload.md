@@ -131,6 +131,7 @@ The followers were the new ones in both columns, so the budget alone does not en
 | The same | And a line for starts, and polls out of step | 0.6; 2.2; 2.2 | 6.5; 9.2 |
 | 12 publishers, 0.5 MB a second | The same | 0.2; 0.4; 0.4 | 2.6; 2.6 |
 | 4,000 followers at five nodes | The same | 1.9; 1.2; 0.9 | 6.8; 8.2 |
+| 1,500 followed builds, of 4,500 | The same | 2.8; 3.4; **16.1** | 11; 28 |
 
 No node died, and the probe was calm within 10 s of each overload's end. The tool's times include its own start on two full cores.
 
@@ -138,7 +139,8 @@ What these runs do not show:
 
 - **The clients had only two cores,** which they filled in most storms. With more they would press harder.
 - **Three times the load is less than three times the work.** A third of a core compiles for minutes, and that counts in the calm load. The five nodes even served all 12,000 followers calmly in the end. Publishers send larger batches, and never reached the pacer's floor.
-- **The slow starts beside many builds have no fix of their own.** They come while 3,000 other builds start within four seconds, and wait for those builds' packs. 8.8 s is near the case's limit of 10.
+
+The case allows a start 10 s, and so [still fails beside many builds](bugs/thrice-the-calm-load-stops-the-cache.md).
 
 ## Relapses
 
@@ -157,14 +159,14 @@ Clients of 160ad050 get only the first fix.
 
 ## The earlier cases again
 
-They need seven cores and had three, so they ran with fewer followers, once each.
+They need six or seven cores and had three, so they ran with fewer followers.
 
 | Case | Load | Result |
 | --- | --- | --- |
 | The restart | 4,000 followers | Saved again after 29 s, and after 19 with none |
 | The pause | 4,000 followers of 160ad050, at 83% | No probe was late, and the storm ended in 20 s. |
 | The hung disks | 6,000 followers | No node died, and no probe was late 15 s later. |
-| The herd beside 10,000 builds | 800 instances on two cores | No verdict: its control was late, by 3.5 s. |
+| The herd beside 10,000 builds | 800 instances on two cores | No verdict: its control took 3.5 and 3.7 s, and 2.8 s before these changes. |
 
 The hung disks had first run with 14,000 followers before these changes, at idle priority on a full machine. That run failed, as two nodes got 2% of a core after the disks were back.
 
