@@ -10,6 +10,6 @@
 
 **Cost.** The brake comes a little later in a start from a finished pack. Payments left 104 and 110 methods to its own C2 in place of 82 and 90, and lost 4.3 and 4.9 s against 4.2 and 4.8.
 
-**What is left.** Before a build has a heat map, entries for an instance's warm methods give C2 [a respite](../an-early-start.md#a-respite-for-c2). It lasts no longer than their code has spared, but up to 2 s after the last.
+Before a build has a heat map, entries for an instance's warm methods give C2 [a respite](../an-early-start.md#a-respite-for-c2). It lasts no longer than their code has spared, and ends as soon after the last one as the brake does.
 
-**Test.** `faults/agent/trickling-entries-hold-the-compilers-back`, and `SupplyTest` for a slow pack.
+**Test.** `faults/agent/trickling-entries-hold-the-compilers-back`, and `SupplyTest` for a slow pack and a silent feed.
