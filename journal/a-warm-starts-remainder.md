@@ -1,6 +1,6 @@
 # What is left of a warm start
 
-**Problem.** Most starts of a rollout take a finished pack, and each lost 5.1 to 5.7 s against a floor of 1.6. The aim was a second less. **We got about a tenth of the loss**, nearly all from [the right of way](right-of-way.md). Every policy that we tried beside that was at its break-even.
+**Problem.** Most starts of a rollout take a finished pack, and each lost 5.1 to 5.7 s against a floor of 1.6. The aim was a second less. **We got about 8% of the loss in CPU time, which the lab could not confirm.** Most of it is from [the right of way](right-of-way.md). Every policy that we tried beside that was at its break-even.
 
 ## Method
 
@@ -33,6 +33,18 @@ These are estimates from several profiles. 160ad050 took 180 less than f2149ea4,
 | The JVM's code is opened once for all tripwires, not for each call that is redirected | About 15 of the 24 in `mprotect`. With the next row, 32. |
 | C1 does not inline a busy method of ours that has over 16 bytes | 40 and 10, in two runs |
 | One table for names, no stream for a plain text, and fewer readings of the memory's limit | Too small to see |
+
+## The versions side by side
+
+Each version had seeders of its own. The last row has that afternoon's other changes too, among them a smaller pack.
+
+| Version | At once on one core, nine starts | Alone in turn, nine starts | Their first answer | `lab compare`: lost by its own speed, mean of 21 starts |
+| --- | --- | --- | --- | --- |
+| 160ad050 | 3,383 | 3,143 | 2,142 | 3.71 s |
+| f2149ea4 | 3,553 | 3,214 | 2,107 | 3.89 s |
+| With the changes above | 3,295 | 2,978 | 1,914 | 3.90 s |
+
+The lab's starts scatter by 0.66 s, so a difference of two of its means is good to 0.2 s. It shows no gain, and is about 1.3 times that error from the 0.27 s that CPU time predicts. It ran on three cores of a crowded machine, with its own threads on those cores, and its losses did not follow the agent's CPU time at all. A quiet machine has to decide.
 
 ## What gained nothing
 
