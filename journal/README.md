@@ -73,13 +73,17 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Where a seeder's time goes](a-seeders-time.md)
 - [Why a seeder that was stopped early gave a bad start](a-stopped-seeder.md)
 - [Starts that meet a half-made pack](half-made-packs.md)
+- [Real callers first](real-callers.md)
+- [A quicker heir](a-quicker-heir.md)
+- [Sharing the hot list](sharing-the-hot-list.md)
+- [What is left of a warm start](a-warm-starts-remainder.md)
 - [What an early start loses beyond plain `java`](an-early-start.md)
 - [Receivers by calling context](receivers-by-context.md)
 - [Steady speed with receivers by context](steady-speed-with-contexts.md)
 - [The figures of 0.7 for single starts](figures-of-0.7.md)
 - [Warm starts after the work on seeders](warm-starts-after-the-seeders-work.md)
 - [Woven methods](woven-methods.md)
-- [Repairing a slow build](repairing-a-slow-build.md)
+- [Repairing a slow build](repairing-a-slow-build.md), and [why that is gone](no-automatic-repair.md)
 - [Huge pages by default](huge-pages.md)
 - [Shared code beside archives of classes](across-archives.md)
 - [What is left of the agent's time in a start](what-is-left-of-the-agent.md)
@@ -105,6 +109,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Following a build as one state machine](following-as-a-machine.md)
 - [One owner for the members](one-owner-for-the-members.md)
 - [Fetching a pack on a cold JVM](boot-path.md)
+- [Packs that begin alike at every node](packs-that-agree.md)
 - [The form of packs and the feed](pack-format.md)
 - [One catalog, with a budget](one-catalog.md)
 - [Nodes that are slow in the middle of an answer](slow-nodes.md)
