@@ -32,12 +32,14 @@ The nodes' time is not counted: 79 to 96 s for the first two, and 95 to 103 s wi
 
 The divided list saved 3 to 5 s in each round, but the controls differ by as much. Helpers brought the others to 40% of full speed about 3 s sooner, and saved them 0.3 to 1.5 s. A helper itself lost 2 to 4 s more than those, and peaked at 125% of plain `java`'s memory.
 
-Those runs were before an instance's C2 rested while a seeder's code comes. With that and the chosen design, a herd of 224 at 451a73d3 left 21.4 s undone against plain `java`'s 41.9, in one run.
+Those runs were before an instance's C2 rested while a seeder's code comes. With that and the chosen design, a herd of 224 at 451a73d3 left 21.4 s undone against plain `java`'s 41.9, in one run. It had three seeders. A rollout of 800 had six in place of 13, and they dropped 478 of 28,182 compiles as another's.
+
+Helpers may gain more with that rest, above all in a single cohort. Three pairs of runs on a crowded machine could not tell, as its speed varied fourfold. In the table's runs the lab counted up to five more seeders, which by their speed were chosen only as it stopped the first. They count under *all* alone.
 
 ## Why not helpers
 
 - They gain little where cohorts already divide the list. In a rollout only three or four starts of a cohort come before the first code, so at most one would help.
-- They take 340 lines, and a JVM that has had a seeder's hooks cannot replace a seeder.
+- They take about 330 lines more, and a JVM that has had a seeder's hooks cannot replace a seeder.
 - The hot list is no longer what a start waits for. With all of it installed, a former helper served 40 to 50% for another 12 s, while its own C2 compiled the methods that are still called.
 
 Sharing those too would take a JVM that installs and publishes at once. That was not built.
