@@ -13,9 +13,12 @@ final class Disuse {
 
   /**
    * A young service still loads a class now and then, and our threads use the JDK too. So a method
-   * of the JDK's is in use only once its calls have grown by one part in so many.
+   * of the JDK's is in use only once its calls have grown by one part in so many, or by so many in
+   * all.
    */
-  private static final int STRAY_CALLS = 100;
+  private static final int STRAY_SHARE = 100;
+
+  private static final int STRAY_CALLS = 20;
 
   private static final class Count {
     /** With more calls, it is in use. */
@@ -24,7 +27,7 @@ final class Disuse {
     long latest;
 
     Count(long calls, boolean isTraffic) {
-      most = calls + (isTraffic ? 0 : calls / STRAY_CALLS);
+      most = calls + (isTraffic ? 0 : Math.min(calls / STRAY_SHARE, STRAY_CALLS));
       latest = calls;
     }
   }

@@ -50,7 +50,7 @@ class DisuseTest {
 
     assertThat(disuse.count(LATE, 8_003, /* isTraffic= */ false)).isFalse();
     assertThat(disuse.has(LATE, 8_003)).isTrue();
-    assertThat(disuse.has(LATE, 8_500)).isFalse();
+    assertThat(disuse.has(LATE, 8_050)).isFalse();
   }
 
   @Test
