@@ -208,3 +208,18 @@ The first run missed the archive's fault, because the request `call` ends with `
 | | 310,000 to 310,059 | 152ca1cd | None |
 
 All three are [one fault of JDK 21 with an archive](bugs/archive-of-jdk-21-hides-a-missing-method.md). In the last, cached code shows it too.
+
+### Beside the fixes for native code and handles
+
+With `--threads 2`, on the idle time of a crowded machine, and ZGC in one batch of four on JDK 25. Each run was stopped, so a count is of the batches that had ended, and the last two may be out of order. With the runs above, that is still short of 2,000 seeds, and none ran on the last commit.
+
+| JDK | Seeds | Code | Seeds with a report |
+| --- | --- | --- | --- |
+| Temurin 25.0.3 | 270 from 400,000 | f2149ea4 | None. Two batches could not be judged. |
+| | 250 from 420,000 | A draft of a04e64ab | None |
+| conda-forge's 21 | 260 from 410,000 | f2149ea4 | 410,017, 410,048 and 410,153 |
+| | 260 from 430,000 | A draft of a04e64ab | 430,054, 430,122 and 430,226 |
+
+In the batches 400,070 and 400,110 a seeder ended without its statistics. We suspect that it got no CPU time for 10 s of its exit, and did not confirm that. Both batches passed on the later code.
+
+All six reports have an archive and a method that a plugin lacks, so we take them for [that fault of JDK 21](bugs/archive-of-jdk-21-hides-a-missing-method.md). With its fix, 220,077 and 410,048 are reported only for the seeder, whose own compilers run. In the other five it is plain `java`'s interpreter that returns a value, where compiled code throws. In 430,122 shared code throws too.

@@ -8,7 +8,7 @@
 
 **Fix.** A seeder refuses code that bets on a method with another name or descriptor than the call's.
 
-**Left.** Plain `java` 21 has the fault once its own compilers take the method, and so has an instance. So the fuzzer still reports those seeds for the JVMs whose own compilers run. To clear the table would make an instance differ from plain `java`'s interpreter, which reads it too once the call has had a sound receiver.
+**Left.** Plain `java` 21 has the fault once its own compilers take the method, and so has an instance. So the fuzzer still reports those seeds for the JVMs whose own compilers run. To clear the table would make an instance differ from plain `java`'s interpreter, which reads it too once the call has had a sound receiver. For that reason the opposite remains too: in seed 430,122 the interpreter runs the wrong method, and shared code throws the right error.
 
 **Cost.** Two comparisons for each such bet in a seeder. None in an instance.
 
