@@ -8,7 +8,7 @@
 
 **Fix.** `wire/Locks` closes each locked file once the service's threads are suspended and each has been seen asleep. A thread amid a write is not asleep, and stops as it comes back to Java. That holds only for the JDK's native code, and [`heap.so` knows](library-maps-a-file-unseen.md) whether any other has been bound.
 
-**Left (open).** A service that has called a library keeps its locks, since we cannot suspend that library's threads, such as those in which RocksDB compacts. Two ways were weighed, and not built. To park those threads in a signal handler could leave a lock of `malloc` held, and a handler of `atexit` that joins them would hang. To end such a seeder at once would leave each job with a lock and a library cold for good. A write to a FUSE file system sleeps as a wait does, so it can end after the lock has gone.
+**Left.** [A service that has called a library](ended-seeder-with-a-library-keeps-its-locks.md) keeps its locks. A write to a FUSE file system sleeps as a wait does, so it can end after the lock has gone.
 
 **Cost.** One read in `/proc` for each descriptor, after the service has stopped, and one for each thread if there is a lock.
 
