@@ -1,5 +1,7 @@
 # Starts that meet a half-made pack
 
+The wait for a profile that this file describes [was deleted](an-early-start.md#a-second-try) once seeders compiled callers first.
+
 **Problem.** Instances that started [in a first release's first 25 s](slow-starts-of-a-rollout.md) stayed at 81% of plain `java`. And [a pack from the middle of a seeder's list](a-stopped-seeder.md) either left a start slow for good, or hardly helped it.
 
 All figures are of payments on one core of a busy machine, at full load, with every answer checked. The seeder had one core too. A speed is of answers for a CPU second, in a pair with a plain twin. Each figure is one start, and twins differ by about three points, so compare within a table.

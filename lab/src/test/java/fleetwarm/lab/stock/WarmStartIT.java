@@ -196,7 +196,7 @@ final class WarmStartIT {
     List<Script> scripts = work.job().requests();
     int cycle = scripts.stream().mapToInt(Script::cycleLines).sum();
     await(warm, () -> warm.answers() >= (long) CYCLES * cycle);
-    // From a half-made pack, a method gets its entry only after many calls.
+    // A stopped seeder's entries may be of methods that are seldom called.
     await(warm, () -> !isSeededInPart || Log.read(file).installed().size() >= installs);
     warm.pause();
     // Installs come in the pause, but only for methods that are in use by then.
