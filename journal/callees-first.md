@@ -63,3 +63,5 @@ A warm payments spends 77% of its time in C2's code, 7% in stubs and 6% in the V
 
 - *Large compiles run out of budget, and then call even getters.* They hardly do.
 - *A seeder's latency comes from the wait.* For payments it came from the half minute after it.
+
+[Later](real-callers.md), estimated sizes replaced this order.

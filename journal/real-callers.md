@@ -28,7 +28,7 @@ One core cannot do without the boot and some 7,000 profiled requests (13 s), or 
 - Before each request, the private statics of all that the method may inline are hidden. A small callee used to find them, at a small cost.
 - C2 has three threads at least.
 
-**The sizes are rough.** We fitted the bytes for each kind of instruction to 3,500 of payments' compiles, and rounded them. The typical error is a factor of 1.6, and the estimate finds three in five of the methods whose code is too large to inline. It is far too low for chains of virtual calls, as in regular expressions and streams. That hardly matters: all sizes times 0.7 or 1.5 gave the same time and nearly the same speed.
+**The sizes are rough.** We fitted the bytes for each kind of instruction to 3,500 of payments' compiles, and rounded them. The typical error is a factor of 1.6, and the estimate finds three in five of the methods whose code is too large to inline. It is far too low for chains of virtual calls, as in regular expressions and streams. For payments that hardly matters, but sizes that are too small seem to cost documents speed.
 
 ## What each change gains
 
@@ -46,7 +46,36 @@ One core cannot do without the boot and some 7,000 profiled requests (13 s), or 
 
 The first row had a wait of 22 s, and the others 15 to 17. We did not time the sweep's pauses or the quiet by themselves: the table above has them at about 40 s each.
 
+## What starts get
 
+We stopped a seeder at some ages, and ran one start from its pack on the same core. These are single starts of 20 s, by their own speed, at 3e2f61c6.
+
+| The seeder's age, s | Before: a start loses, s | After |
+| --- | --- | --- |
+| 27 to 36 | | Over 11 |
+| 40 to 42 | Over 10 | 5.1 |
+| 50 to 60 | Over 8 | 3.9, 3.7 |
+| 80 | 4.0 | |
+| Done | 3.5, 3.4 | 3.0, 3.2 |
+
+A start that lost "over" so much was not warm after 20 s. Instances then still waited for profiles before they took small methods from [a half-made pack](half-made-packs.md), so the first row says little about the list. That rule and its entry `hot code to come` are gone.
+
+| Steady speed, % of plain `java`, by `lab compare` | Seeders; pairs each | Before | After | Full inlining in the sweep | Sizes times 0.6 or 0.7; 1.5 |
+| --- | --- | --- | --- | --- | --- |
+| Payments | 2; 5 | 97.1 | 101.1 | | 99.5; 98.5 |
+| Payments, seeded on another mix, on a second machine | 3; 3 | 97.8 | 100.9 | 103.0 | |
+| Documents, on crowded cores | 1 or 2; 4 | 96.8 | 97.1, 99.7 | 95.8 | 91.1 |
+
+Seeders of one kind differ by three points. So the speed has not fallen, and we cannot say whether the sweep's little inlining costs two points or none. It saves 2 to 3 s of C2's time. A second run of documents did not end in time. Its three pairs of the new design had 100 to 102%.
+
+| `lab releases`, one chain; before, then after | Done, s | Compilers, CPU s | The seeder has not served, s | Speed, from one pair |
+| --- | --- | --- | --- | --- |
+| Documents | 352; 104 | 85; 51 | 115; 77 (plain `java` 62) | 102; 94 |
+| Shop | Not run; 277 | 76 | 197 (plain `java` 200) | 105 |
+
+Shop's seeder had a peak of 121% of its twin's memory when its list was through, and payments' 116 to 120% at its end. On two cores with G1, payments was done after 43 s with a peak of 424 MB, where it had ended its sweep after 73 s with 454 MB. A seeder whose node was paused from second 30 to 70 was done at 74.
+
+By its end, payments' seeder had served 140,000 requests in 66 s, and so lost about 55 s at a full speed of 13,000 a second. Before, it lost about 92 s in 189, and plain `java` loses about 40.
 
 ## What it costs
 
@@ -58,7 +87,7 @@ The first row had a wait of 22 s, and the others 15 to 17. We did not time the s
 - **A shorter wait.** With 3% in place of 1% it ends after 10 to 13 s, but starts ran at 97.4% against 100.8%, from two seeders each. Six seconds sooner are worth half a core to a rollout of 800, and one point is 40 cores, so we kept the wait.
 - **A sweep that begins at once** takes the core from the service, whose calls fill the last profiles. It was no sooner done.
 - *A seeder's boot has much to spare.* Its first answer comes after 5.0 s against 3.4 s, and by second 8 it has served as many. C2 wastes 0.5 s in it.
-- *Tiny compiles have one large fixed cost.* No function has over 2.5% of C2's time in the sweep.
+- *Tiny compiles have one large fixed cost.* In a profile of C2's threads, no function had over 2.5% of their time.
 - On JDK 21 the forecast first missed all calls of final methods. Its list had 1,410 methods, and the seeder took 83 s in place of 59.
 - [Hiding statics ahead](a-seeders-time.md#what-failed-and-what-is-left) had failed before. It now follows the list, and searches a value for handles in place of giving up on each class of the JDK's.
 
