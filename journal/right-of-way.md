@@ -56,3 +56,5 @@ The rows for JDK 21 and G1 have the small changes of the same day too. A short s
 **Costs and limits.** About 20 more of 6,400 installs are lost, as code runs earlier in the boot. Beside threads that spin in compiled code, a yield goes to them as well, so the review's finding holds in part: a thread that interprets gets less than its share for as long as we work. All figures are from Linux 7.3. An older scheduler may give a yielding thread its turn back sooner, and then gains less, which we did not measure. Under a quota that is spread over many cores, nobody yields and nothing changes.
 
 **A wrong guess.** We thought that the longer brake was the gain to be had, and nearly weakened a promise for it.
+
+**Later.** Hashing the build lost its right of way, since [it can wait for a disk](bugs/slow-root-starves-a-start.md). The figures above still had it.

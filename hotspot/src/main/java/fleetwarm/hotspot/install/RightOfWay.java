@@ -31,7 +31,10 @@ public final class RightOfWay {
 
   private RightOfWay() {}
 
-  /** For work that waits for no node. Returns what {@link #end} must then be given. */
+  /**
+   * For work that waits for no node and no disk, as each yield would go to a busy neighbour
+   * meanwhile. Returns what {@link #end} must then be given.
+   */
   public static long begin() {
     long place = AT_WORK + (Native.call(CORE, 0, 0, 0) & (CORES - 1)) * Integer.BYTES;
     Raw.UNSAFE.getAndAddInt(null, place, 1);

@@ -5,7 +5,6 @@ import fleetwarm.client.CacheClient;
 import fleetwarm.hotspot.fingerprint.Declared;
 import fleetwarm.hotspot.fingerprint.FileNames;
 import fleetwarm.hotspot.fingerprint.Fingerprint;
-import fleetwarm.hotspot.install.RightOfWay;
 import fleetwarm.hotspot.wire.Alias;
 import fleetwarm.hotspot.wire.Environment;
 import fleetwarm.protocol.Traits;
@@ -130,12 +129,6 @@ final class Options {
     return new Callable<>() {
       @Override
       public CacheClient.Config call() throws IOException {
-        long way = RightOfWay.begin();
-        try {
-          build.get();
-        } finally {
-          RightOfWay.end(way);
-        }
         return cache.config(build.get(), Traits.of(build.traits()));
       }
     };
