@@ -42,5 +42,5 @@ A crash now pauses expiry too. `crash-forgets-a-first-use` demanded that an idle
 
 ## What is left
 
-- A node is stopped cleanly, runs again without reaching any peer, and is set back to that stop. No disk or peer tells that from a node that was down, so [a ticket in the machine's memory](bugs/snapshot-hides-a-run-that-no-peer-saw.md) now does. A snapshot of that memory still hides the run.
+- A node is stopped cleanly, runs again without reaching any peer, and is set back to that stop. No disk or peer tells that from a node that was down, so [a mark in the machine's memory](bugs/snapshot-hides-a-run-that-no-peer-saw.md) now does. [A reboot still hides the run](bugs/snapshot-and-reboot-hide-a-run.md), since [to doubt every rebooted machine](bugs/reboot-pauses-expiry.md) stopped expiry.
 - A snapshot of a node that has gone back to cd585b2e leaves no gap. The first upgrade from that release [leaves one](bugs/use-of-a-build-that-the-node-lacks-is-lost.md).

@@ -47,7 +47,7 @@ expiry:
   # The text for "fleetwarm expire --policy". While it is empty, nothing expires.
   policy: ""
   schedule: "@hourly"
-  # Otherwise a policy counts its time anew whenever a node crashes, is removed or gets a new pod.
+  # Otherwise a policy counts its time anew whenever a node crashes, is removed or loses its volume.
   ignoreLostUses: false
 
 jobs:

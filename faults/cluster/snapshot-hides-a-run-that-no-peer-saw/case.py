@@ -1,9 +1,16 @@
+import os
 import signal
+import sys
+import tempfile
 import time
 
-from rig import Clients, Rig, case, could_not_run, fingerprint, free_port
+from rig import WORK, Clients, Rig, case, could_not_run, fingerprint, free_port
 
 IDLE_SECONDS = 12
+
+
+def new_machine():
+    os.environ["RUNTIME_DIRECTORY"] = tempfile.mkdtemp(dir=WORK)
 
 
 def link(r, is_up):
@@ -27,6 +34,8 @@ def is_listed(r, c, build, is_set_back):
     r.kill(0, how=signal.SIGTERM)
     if is_set_back:
         r.restore(0, in_place=True)
+    if "--reboot" in sys.argv:
+        new_machine()
     r.start(0)
     link(r, True)
     r.ready(*r.members)
@@ -39,6 +48,8 @@ def is_listed(r, c, build, is_set_back):
 
 
 def main():
+    if "--reboot" in sys.argv:
+        new_machine()
     r = Rig(3, proxies=True)
     c = Clients(r, "128m")
     print("control: the node keeps its disk")

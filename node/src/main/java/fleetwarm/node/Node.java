@@ -24,10 +24,8 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,7 +84,7 @@ public final class Node implements AutoCloseable {
         new Host(
             Node::nowMs, network, new SplittableRandom(new SecureRandom().nextLong()), log::warn);
     Replica replica = new Replica(settings.members(), store, host, settings.acceptLoss(), quotas);
-    replica.checkLastStop(StopTicket::take);
+    replica.markStart(new StartMarkFiles(log));
     standing = replica.standing();
     replicaThread = new ReplicaThread(threads.replica, replica, store);
     spool =
@@ -190,13 +188,9 @@ public final class Node implements AutoCloseable {
   /** Without the note, the next start only pauses expiry, so a slow disk is not waited for long. */
   private void noteCleanStop() throws InterruptedException {
     if (replicaThread != null && !threads.failure.isDone()) {
-      CompletableFuture<Long> run = new CompletableFuture<>();
-      replicaThread.withReplica(replica -> replica.noteCleanStop(run::complete));
-      try {
-        StopTicket.leave(run.get(CLEAN_STOP_MS, TimeUnit.MILLISECONDS));
-      } catch (ExecutionException | TimeoutException | IOException e) {
-        log.warn("cannot note a clean stop, so the next start will pause expiry: {}", e.toString());
-      }
+      CountDownLatch noted = new CountDownLatch(1);
+      replicaThread.withReplica(replica -> replica.noteCleanStop(noted::countDown));
+      var unused = noted.await(CLEAN_STOP_MS, TimeUnit.MILLISECONDS);
     }
   }
 

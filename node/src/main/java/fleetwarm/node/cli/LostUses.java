@@ -11,7 +11,7 @@ final class LostUses {
   @Option(
       names = "--ignore-lost-uses",
       description =
-          "After a node crashed, or was rebooted, replaced or removed: go by the uses that the others know of. Otherwise any build may have been used until then.")
+          "After a node crashed, or was replaced or removed: go by the uses that the others know of. Otherwise any build may have been used until then.")
   boolean areIgnored;
 
   /** {@code choice} takes the time up to which any build may have been used. */
@@ -21,7 +21,7 @@ final class LostUses {
     int spared = gapMs == 0 ? 0 : choice.apply(0).size() - chosen.size();
     if (spared > 0) {
       err.printf(
-          "Warning: builds are kept that may have been used at a node that crashed or was rebooted, replaced or removed %s ago (%d). To retire them all the same, add --ignore-lost-uses.%n",
+          "Warning: builds are kept that may have been used at a node that crashed or was replaced or removed %s ago (%d). To retire them all the same, add --ignore-lost-uses.%n",
           Units.time(Math.max(0, System.currentTimeMillis() - gapMs)), spared);
     }
     return chosen;

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the last <em>gap</em>: the time up to which a use of any build may be lost. Nobody can tell
  * whether a member that is away is down, or cut off with some instances. So there is a gap whenever
  * a member is removed or its disk is replaced. Each member that sees this notes it on its own disk.
- * A start leaves a gap too, unless it is sure to be the first after a clean stop: a snapshot of the
- * disk would look the same.
+ * A disk that was not stopped cleanly leaves a gap too, as a snapshot of it would look the same.
  */
 final class Gaps {
   private static final String NOTE = "gap";
@@ -39,7 +38,7 @@ final class Gaps {
   /** The {@link #removalMark} of the last roster that it has looked at. */
   private long removalMark;
 
-  Gaps(Self self, Store store, Host host, InstantSource wallClock, boolean isFirstSinceStop) {
+  Gaps(Self self, Store store, Host host, InstantSource wallClock, boolean isRepeatedStart) {
     this.self = self;
     this.store = store;
     this.host = host;
@@ -54,8 +53,8 @@ final class Gaps {
     byte[] running = store.shelf().note(RUNNING_NOTE);
     if (self.wasFormed() && (running == null || running.length > 0)) {
       note("this node was not stopped cleanly, or its disk is a snapshot or of cd585b2e");
-    } else if (self.wasFormed() && !isFirstSinceStop) {
-      note("this machine cannot rule out that the disk is a snapshot of an earlier stop");
+    } else if (isRepeatedStart) {
+      note("this disk is from before a start on this machine");
     }
     store.writeNote(RUNNING_NOTE, new byte[] {1});
   }

@@ -28,8 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,7 @@ public final class Replica {
   private volatile Sender sender;
   private @Nullable Gossip gossip;
   private @Nullable Gaps gaps;
-  private boolean isFirstSinceStop;
+  private @Nullable UnseenStart unseenStart;
 
   /**
    * @param acceptLoss whether to settle for what all members have left, though most have lost data
@@ -103,15 +101,15 @@ public final class Replica {
     return roster.names().indexOf(self.members().selfName());
   }
 
-  /** Call it before {@link #share}. The test says of a run whether no other has followed it. */
-  public void checkLastStop(LongPredicate wasLast) {
-    isFirstSinceStop = wasLast.test(self.identity().runs().previous());
+  /** Call it before {@link #share}, and before the node listens. */
+  public void markStart(StartMarks marks) {
+    unseenStart = new UnseenStart(marks, self.identity().runs());
   }
 
   /** From now on, tells the peers of these uses and of late feeds, and hears of theirs. */
   public void share(Uses uses, FeedLag lag, InstantSource wallClock) {
     gossip = new Gossip(uses, lag, self, rounds.peers(), host);
-    gaps = new Gaps(self, store, host, wallClock, isFirstSinceStop);
+    gaps = new Gaps(self, store, host, wallClock, unseenStart != null && unseenStart.isRepeat());
   }
 
   /** See {@link NodeStatus#lastGapEpochMs}. */
@@ -120,14 +118,13 @@ public final class Replica {
   }
 
   /**
-   * Notes that the node is stopping as it was told to. {@code then} gets the run that has ended,
-   * once that is durable.
+   * Notes that the node is stopping as it was told to, and runs {@code then} once that is durable.
    */
-  public void noteCleanStop(LongConsumer then) {
+  public void noteCleanStop(Runnable then) {
     if (gaps != null) {
       gaps.noteCleanStop();
     }
-    store.whenDurable(() -> then.accept(self.identity().runs().current()));
+    store.whenDurable(then);
   }
 
   public void tick() {
@@ -210,6 +207,9 @@ public final class Replica {
     }
     if (gaps != null && peer != null) {
       gaps.hear(peer.seat, caller);
+    }
+    if (unseenStart != null && peer != null) {
+      unseenStart.hear(caller);
     }
     if (gossip != null) {
       gossip.hear(request.body());

@@ -30,12 +30,7 @@ record Runs(List<Position> past, int unverified, long current) {
 
   /** Whether that run was the one just before the current. */
   boolean follows(long run) {
-    return !past.isEmpty() && previous() == run;
-  }
-
-  /** The run before the current, or 0. */
-  long previous() {
-    return past.isEmpty() ? 0 : past.get(past.size() - 1).run();
+    return !past.isEmpty() && past.get(past.size() - 1).run() == run;
   }
 
   Runs verified() {
