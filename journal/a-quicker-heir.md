@@ -49,7 +49,7 @@ Starts shared one core for two or three whole cycles of requests. All these heir
 
 | Heir | Speed | What it costs |
 | --- | --- | --- |
-| As it is, or with small differences | 97.5; from 95.4 to 99.3 | |
+| As it is, or with small differences | 97.5; nine seeders, from 95.4 to 99.3 | |
 | The same, 60 s later, with a riper heat map | 97.5 | |
 | No stray calls are allowed for | 98.5 | 3 s of C2 |
 | No method inlines little | 98.8 | 9 s of C2 |
@@ -66,7 +66,7 @@ The next thing to try is to compile the hot list again once the heir is done, wh
 ## What failed
 
 - [Putting much-called callees on the hot list](patches/much-called-callees-first.patch), since C1's code calls them until their callers have code. With 400 and 1,250 of them, a start from the pack of second 20 took 1.0 and 1.7 s more. We had been misled by two heirs on cores of different speed.
-- A fourth thread for C2 left the service 2 points less of the core, in one run, and took 19 MB more.
+- A fourth thread for C2 left the service 23% of the core in place of 27, in one run, and took 19 MB more.
 - To say "seeded" before the sweep would meet the gate easily, and such a start loses only a second more. But an operator may then stop the seeder, and every start would pay that second. Not built.
 
 ## Not run
