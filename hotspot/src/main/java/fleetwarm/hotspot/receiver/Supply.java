@@ -17,6 +17,9 @@ final class Supply {
   /** What has been spared before counts no more. */
   static final long MOST_SPARED_NS = 2_000_000_000L;
 
+  /** After so long without a new routine, an instance has had the time to warm itself up. */
+  static final long SILENCE_NS = 60_000_000_000L;
+
   private int routines;
 
   /** The routines below this number were not held up by a seeder or by the cache. */
@@ -26,15 +29,18 @@ final class Supply {
   private long windowNs;
   private long sparedUntilNs;
   private long progressNs;
+  private long arrivalNs;
   private int promptInstalls;
   private int inPack;
   private boolean hasPack;
+  private boolean hadSilence;
   private boolean isOverdue;
 
   Supply(long nowNs) {
     windowNs = nowNs;
     sparedUntilNs = nowNs;
     progressNs = nowNs;
+    arrivalNs = nowNs;
   }
 
   /**
@@ -49,10 +55,16 @@ final class Supply {
       windowNs = nowNs;
       routinesAtWindow = routines;
     }
-    progressNs = routinesNow > routines ? nowNs : progressNs;
-    // A respite keeps the queue short.
-    boolean isBehind = backlog >= BEHIND || (inPack > 0 && respiteNs(nowNs) > 0);
-    isOverdue |= routinesNow > routines && isBehind;
+    if (routinesNow > routines) {
+      if (nowNs - arrivalNs >= SILENCE_NS) {
+        hadSilence = true;
+        isOverdue = false;
+      }
+      arrivalNs = nowNs;
+      progressNs = nowNs;
+      // A respite keeps the queue short, but a warm instance's lukewarm methods earn one too.
+      isOverdue |= backlog >= BEHIND || (inPack > 0 && !hadSilence && respiteNs(nowNs) > 0);
+    }
     routines = routinesNow;
     if (routines - routinesAtWindow >= FLOOD || (isPackIn && !hasPack)) {
       prompt = routines;

@@ -56,6 +56,20 @@ final class SupplyTest {
   }
 
   @Test
+  void isOverdue_respiteAfterAPackWithCode_holdsOnlyUntilASilence() {
+    arrive(1, true, 0);
+    arriveInARespite();
+    assertThat(supply.isOverdue()).isTrue();
+
+    nowNs += Supply.SILENCE_NS;
+    arriveInARespite();
+    assertThat(supply.isOverdue()).isFalse();
+
+    arrive(1, true, Supply.BEHIND);
+    assertThat(supply.isOverdue()).isTrue();
+  }
+
+  @Test
   void respite_codeFromTheFeed_lastsAsLongAsItHasSpared() {
     arrive(1, true, 0);
     arrive(3, true, 0);
@@ -90,6 +104,12 @@ final class SupplyTest {
     arrive(1, true, 0);
     supply.installed(1, 1_000, nowNs);
     assertThat(supply.respiteNs(nowNs)).isNotPositive();
+  }
+
+  private void arriveInARespite() {
+    arrive(1, true, 0);
+    supply.installed(routines - 1, 10_000_000, nowNs);
+    arrive(1, true, 0);
   }
 
   private void arrive(int more, boolean isPackIn, int backlog) {
