@@ -121,8 +121,10 @@ class EmbeddingTest {
   @Test
   void sharing_reportsTrimThePack_andWhatItLeavesOutCanBeAskedFor() throws Exception {
     try (CacheClient publisher = CacheClient.startWithoutReceiving(config("variants"))) {
-      publisher.publish("routine", 1, new byte[] {Grade.FULL, 1}, List.of());
+      // Readers take the second. A pack would keep a later variant that none has tried.
       publisher.publish("routine", 1, new byte[] {Grade.FULL, 2}, List.of());
+      assertThat(publisher.save(60_000)).isEmpty();
+      publisher.publish("routine", 1, new byte[] {Grade.FULL, 1}, List.of());
       assertThat(publisher.save(60_000)).isEmpty();
     }
     Reader reader = new Reader(config("variants"));
