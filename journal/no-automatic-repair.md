@@ -12,6 +12,6 @@
 
 **What it costs.** Nothing tells of a slow build unless its instances have `--controls`, and an operator must then act. A running instance keeps slow code until it is restarted or the build is revoked.
 
-**The fixes that lived in deleted cases.** `stack/full-hand-over-changes-answers` and `stack/hand-over-overflows-on-large-levels` slandered a build to get all of its code handed over, and so cannot run. Their fixes stay, since a single method's hand-over needs them too: `DepthChecks`, `Descents`, and the exception for raw accessors in `Transfer.profile`. The second case [is back](reviews/a-faster-seeding.md#the-guards-of-a-hand-over), with a single hand-over.
+**The fixes that lived in deleted cases.** `stack/full-hand-over-changes-answers` and `stack/hand-over-overflows-on-large-levels` slandered a build to get all of its code handed over, and so cannot run. Their fixes stay, since a single method's hand-over needs them too: `DepthChecks`, `Descents`, and the exception for raw accessors in `Transfer.profile`. The second case [is back](reviews/a-faster-seeding.md#the-guards-of-a-hand-over), with a single hand-over, and the first one's read of a mapped file is `claims/handed-over-read-goes-on-after-a-fault`.
 
 **A wrong guess.** We first meant to compare any two windows that overlap by half. A change of traffic in the other half then still biases all of a group that started together, so windows now end together.
