@@ -51,7 +51,7 @@ class MeasurementsTest {
     add(3, Group.WARM, 5, 900);
     measurements.forgetOld(320_000);
     assertThat(only()).isEqualTo(new Savings.Build(BUILD, 3, 0, 0, 0, null));
-    measurements.forgetOld(600_000);
+    measurements.forgetOld(420_000);
     assertThat(measurements.savings(Scope.ALL).builds()).isEmpty();
   }
 
