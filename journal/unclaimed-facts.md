@@ -94,7 +94,7 @@ A woven method's digest no longer travels as an intrinsic's, because only byteco
 
 None of these was run. Hot plain `java` has the first three too.
 
-- **A native intrinsic whose function an agent swaps in JVMTI's event for bindings.** [`RegisterNatives` is heard.](bugs/intrinsic-is-bound-anew.md)
+- **A native intrinsic whose function an agent swaps in JVMTI's event for bindings,** once the code has gone in. [An earlier swap](bugs/agent-swaps-an-intrinsics-function.md) and [`RegisterNatives`](bugs/intrinsic-is-bound-anew.md) are heard.
 - **The arithmetic behind Poly1305,** if the agent that weaves it is attached later. [The other calls of interfaces and handles](bugs/intrinsic-skips-a-callee-behind-a-handle.md) are followed.
 - **The JDK's loaders are taken to delegate.** A service could define a class in one of the JDK's packages in its own loader, through reflection on `ClassLoader`.
 - **Three races within one compile and its capture:** a parameter's class that fails to load and then loads; an export that the VM has and its `Module` not yet; and a class of the JDK's that is initialized after C2 has made its view, and has a static intrinsic.

@@ -8,7 +8,7 @@
 
 **Fix.** That claim fails for a native method with an intrinsic whose function lies in a foreign library. A later `RegisterNatives` for such a method discards all shared code, and the claims are checked anew.
 
-**Left.** A function that an agent swaps in JVMTI's event for bindings, and one that lies in no library.
+**Left.** A function that an agent [swaps](agent-swaps-an-intrinsics-function.md) once the code has gone in, and one that lies in no library.
 
 **Cost.** One `dladdr` for each such claim, in a service that has bound a library.
 

@@ -12,6 +12,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import fleetwarm.hotspot.vm.VmMethod;
 import fleetwarm.hotspot.vm.VmProcedure;
+import fleetwarm.hotspot.vm.VmSymbol;
 
 /**
  * The {@link Tripwires} for native code that the service can call, and of which we do not know what
@@ -81,9 +82,12 @@ public final class ForeignCode {
     p.jumpUnlessZero(words == 0 ? Word.ONE : p.load(Word.of(words), IS_ABSENT), target);
   }
 
-  /** Tells whether a native method has a library's function. That stands right behind it. */
+  /**
+   * Tells whether a native method has a library's function. That stands right behind it. The flags
+   * would not tell, as an agent can swap the function after {@code heap.so} has seen it.
+   */
   public static boolean isBehind(VmMethod method) {
-    long origin = isOnlyTheJdks() ? 0 : Native.ownFunction("origin");
+    long origin = Native.ownFunction("origin");
     long function = Raw.word(method.address + VmTables.sizeOf("Method"));
     return origin != 0 && Native.call(origin, function, 0, 0) == OF_A_LIBRARY;
   }
@@ -105,6 +109,8 @@ public final class ForeignCode {
     Word klass = p.argument(0);
     Word[] all = {klass, p.argument(1), p.argument(2), p.argument(3), p.argument(4)};
     Word isBound = p.call(registrar(), all);
+    // Profilers bind it at each start and stop. The VM lists it, but no compiler replaces it.
+    p.jumpIf(p.argument(1), Test.EQUAL, Word.of(VmSymbol.intern("park")), done);
     Word origin = p.call(Native.ownFunction("origin"), p.argument(3));
     p.jumpIf(origin, Test.UNEQUAL, Word.of(OF_A_LIBRARY), done);
     Word method = p.variable(Word.ZERO);

@@ -3,6 +3,7 @@ package fleetwarm.hotspot.instance;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.vm.Agents;
 import fleetwarm.hotspot.vm.ExitCall;
+import fleetwarm.hotspot.vm.Signals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,7 @@ final class LastHook extends Thread {
     synchronized (JdkFields.readStatic(SHUTDOWN, "haltLock")) {
       // All that is slow comes first, as the service may call an agent until it stands still.
       ExitDeadline deadline = exit.prepareDeadline();
+      Signals.mute();
       Agents.dismiss();
       exit.begin(deadline);
       standstill.keepUntilEndOf(exit);

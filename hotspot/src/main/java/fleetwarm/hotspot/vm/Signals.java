@@ -22,6 +22,9 @@ public final class Signals extends Hashtable<Object, Object> {
   private static volatile boolean sawHarmless;
   private static volatile boolean sawOther;
 
+  /** Once it is set, each signal passes for this one, which can have no handler. */
+  private static volatile @Nullable Signal unhandled;
+
   private Signals() {}
 
   /** Call it before main. */
@@ -42,6 +45,11 @@ public final class Signals extends Hashtable<Object, Object> {
     }
   }
 
+  /** From now on signals are only noted, as a service that has halted runs no handler. */
+  public static void mute() {
+    unhandled = new Signal("KILL");
+  }
+
   /** Tells whether signals have come, and none of them can have asked the service to stop. */
   public static boolean wereAllHarmless() {
     return sawHarmless && !sawOther;
@@ -50,7 +58,7 @@ public final class Signals extends Hashtable<Object, Object> {
   @Override
   public synchronized @Nullable Object get(Object key) {
     note((Integer) key);
-    return super.get(key);
+    return unhandled != null ? unhandled : super.get(key);
   }
 
   private static void note(int number) {
