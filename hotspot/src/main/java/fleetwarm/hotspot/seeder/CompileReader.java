@@ -272,7 +272,8 @@ final class CompileReader implements Runnable {
       profiling.tell(
           "fleetwarm: this seeder has compiled what is hot by its profiles, and goes on to the rest");
     }
-    hasSeenTraffic = plan.hasSeenTraffic();
+    // Without a heritage, the calls may as well be those of a long boot.
+    hasSeenTraffic = heir.hasHeritage() && plan.hasSeenTraffic();
     stage = plan.stage();
   }
 
