@@ -24,7 +24,7 @@ One core cannot do without the boot and some 7,000 profiled requests (13 s), or 
 
 - The sizes go to the hook by which [an heir](inheriting-profiles.md) tells C2 those of the last release. So no caller waits for a callee.
 - The list has the methods with 99.5% of the remaining work, by work for each byte of code. In an offline replay, the first 51 had half of the work, the first 495 had 95%, and 929 had 99%.
-- The sweep of a first release is now an heir's. It takes first what the service still calls, and what is no longer called inlines little. It has no pauses, and the seeder is done once all is saved.
+- The sweep of a first release is now an heir's. It takes first what the service still calls, and what is no longer called inlines little. It has no pauses. The times here end once all is saved, but the seeder [waits for a quiet spell again](bugs/long-boot-finishes-a-first-seeder.md) before it says so.
 - Before each request, the private statics of all that the method may inline are hidden. A small callee used to find them, at a small cost.
 - C2 has three threads at least.
 
