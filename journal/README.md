@@ -53,7 +53,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Handles and offsets that no setting can choose](fixed-handles.md)
 - [The order of a pack](pack-order.md)
 - [Porting to JDK 21, and beyond](porting-to-jdk-21.md)
-- [The right of way for installs, which was not kept](right-of-way.md)
+- [The right of way for installs](right-of-way.md)
 - [Fifteen variants of a start, side by side](shortening-a-start.md)
 - [What is left to gain by folding](what-folding-is-left.md)
 - [ZGC](zgc.md)
