@@ -36,9 +36,7 @@ def replacements(cohort, restarts):
     for name in c, d:
         f.start(name, "--auto-seed", "--cohort", cohort)
     chosen = until(lambda: f.seeders(c, d), 45)
-    print(
-        f"== {cohort}: the seeder is killed unfinished, and the nodes", "restart in turn" if restarts else "run on"
-    )
+    print(f"== {cohort}: the seeder is killed unfinished, and the nodes", "restart in turn" if restarts else "run on")
     print("expected: one of the next two instances takes their place within 45 s")
     print(f"got:      {len(chosen)} did", flush=True)
     for name in c, d:
