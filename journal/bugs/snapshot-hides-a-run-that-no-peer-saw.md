@@ -8,7 +8,7 @@
 
 **Fix.** Before it listens, a start leaves a mark where no snapshot of a disk reaches: an empty file in `/dev/shm`, or in the runtime directory of systemd, which is named after the run before it. A start that finds its mark there already is a [gap](../lost-uses.md#snapshots). The marks go once a peer has read the run, since that peer can then tell.
 
-**Cost.** A node that is deleted before any peer has seen its last start leaves an empty file until the next reboot.
+**Cost.** A node that is deleted before any peer has seen its last start, or is set back past two such starts, leaves an empty file until the next reboot.
 
 **What stays.** [A reboot or a new pod loses the mark](snapshot-and-reboot-hide-a-run.md).
 
