@@ -1,6 +1,6 @@
 # The tests that changed with the faster rollout
 
-A model that wrote none of them read each test and case of f2149ea4 that was changed or deleted by 3b5ddbe0, and the new ones. It ran only those under "Mended or restored". It did not read `thrice-the-calm-load-stops-the-cache` or `lib/crowd/load.py`.
+A model that wrote none of them read each test and case of f2149ea4 that was changed or deleted by 78064f5b, and the new ones. It ran only those under "Mended or restored". It did not read `thrice-the-calm-load-stops-the-cache` or `lib/crowd/load.py`.
 
 ## Mended or restored
 
