@@ -56,7 +56,7 @@ Starts shared one core for two or three whole cycles of requests. All these heir
 | C1 profiles grafted methods as before | 98.0 | 1 s of C1 |
 | One thread for C2 in the first 25 s | 98.9 | 9 s longer |
 | [C2 waits for the boot's end](patches/heir-waits-for-the-boot.patch) | 98.0 | |
-| [`DirectMethodHandle.allocateInstance` is always inlined](patches/heir-inlines-allocations.patch) | 97.8, against 97.2 | |
+| `DirectMethodHandle.allocateInstance` is always inlined | 97.8, against 97.2 | |
 
 First releases of the old and the new version were equally fast, and one old heir of another first release ran at 97 too. A start's first 80,000 requests cost no more than before.
 

@@ -8,8 +8,10 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Test;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.VmTables;
+import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmCompilers;
 import fleetwarm.hotspot.vm.VmFlags;
+import fleetwarm.hotspot.vm.VmMethod;
 
 /** The hooks by which C2 decides as it did in the last release, though it starts much sooner. */
 final class Foresight {
@@ -28,6 +30,22 @@ final class Foresight {
     long size = sizing(Detours.callee(Hook.COMPILED_SIZE));
     detours.redirect(Hook.COMPILED_SIZE, size);
     detours.redirect(Hook.COMPILED_AT_ALL, askingForAny(size));
+  }
+
+  /**
+   * A handle's forms inherit no profile, so C2 would call this method from them. Its allocation is
+   * a call into the VM unless the class is a constant.
+   */
+  static void inlineAllocations(Vm vm) {
+    Class<?> handles = vm.loaders.of(Object.class).asked("java/lang/invoke/DirectMethodHandle");
+    VmMethod allocate =
+        handles == null
+            ? null
+            : vm.classOf(handles)
+                .method("allocateInstance", "(Ljava/lang/Object;)Ljava/lang/Object;");
+    if (allocate != null) {
+      allocate.addFlags(VmMethod.FORCE_INLINE);
+    }
   }
 
   /** C2 would trust no profile while its thresholds are raised to hold it. */

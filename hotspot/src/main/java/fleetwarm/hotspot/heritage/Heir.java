@@ -70,6 +70,7 @@ public final class Heir {
       ProfileStore.Profiles profiles = profileStore.take();
       if (profiles != null && waits) {
         accept(profiles);
+        Foresight.inlineAllocations(vm);
       }
       if (matcher != null) {
         work(matcher, vm, capturer, wasOver || !waits);

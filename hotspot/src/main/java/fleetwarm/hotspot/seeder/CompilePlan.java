@@ -433,7 +433,8 @@ final class CompilePlan {
       return false;
     }
     if (method.lacksCode() && !method.isQueued()) {
-      if (isDisused) {
+      // An heir has seen too little traffic to tell. See journal/a-quicker-heir.md.
+      if (isDisused && !jit.isHeir()) {
         jit.spareEffortOn(method.id());
       }
       ask(method, jit);

@@ -187,7 +187,8 @@ class CompilePlanTest {
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
-  void sweep_takesFirstWhatTheServiceStillCalls_andSparesEffortOnTheRest(boolean isHeir) {
+  void sweep_takesFirstWhatTheServiceStillCalls_andOnlyAnHeirSparesNoEffortOnTheRest(
+      boolean isHeir) {
     RecordedJit jit = afterAWait("400 0 5\n".repeat(999) + "300 0 5");
     jit.isHeir = isHeir;
     jit.runUntil(() -> !jit.entries.isEmpty());
@@ -196,7 +197,11 @@ class CompilePlanTest {
     finish(jit);
 
     assertThat(jit.entries.indexOf(1000L)).isBetween(0, 500);
-    assertThat(jit.spared).hasSizeGreaterThan(500).doesNotContain(1000L);
+    if (isHeir) {
+      assertThat(jit.spared).isEmpty();
+    } else {
+      assertThat(jit.spared).hasSizeGreaterThan(500).doesNotContain(1000L);
+    }
   }
 
   @Test
