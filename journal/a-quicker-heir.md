@@ -1,6 +1,8 @@
-# An heir is done in 45 s, and its code is slower
+# An heir is done in 50 to 57 s, and its code is as fast as before
 
 **Problem.** On one busy core, the next release of payments was seeded after 118 s, and the gate is 45.
+
+**Result.** We reached 45 s, but that heir's code was 2 to 2.5 points slower. [Two changes](#getting-the-speed-back) got the speed back for about 6 s, so the gate is missed. The sections before that one are of the heir without them.
 
 A script ran one seeder with `--auto-seed`, the serial collector and full load, and compared every answer with plain `java`'s. The machine was shared, and a core's speed drifted by a fifth. Our nodes often ran on the seeders' cores, so a seeder's CPU time in all is the better figure. *Old* is f2149ea4.
 
@@ -43,13 +45,13 @@ We copied the node's store at some moments, and started instances from the copie
 
 So a start loses about 5 s from second 23 on, and on a slow core some seconds later. Such starts ran at 96 to 98% of the finished pack's speed in their first minute.
 
-## The code is slower
+## The code was slower
 
 Starts shared one core for two or three whole cycles of requests. All these heirs had the same first release, and 100 is two old heirs. One start varies by about a point, and so do seeders.
 
 | Heir | Speed | What it costs |
 | --- | --- | --- |
-| As it is, or with small differences | 97.5; nine seeders, from 95.4 to 99.3 | |
+| Without the two changes, or with small differences | 97.5; nine seeders, from 95.4 to 99.3 | |
 | The same, 60 s later, with a riper heat map | 97.5 | |
 | No stray calls are allowed for | 98.5 | 3 s of C2 |
 | No method inlines little | 98.8 | 9 s of C2 |
@@ -60,8 +62,42 @@ Starts shared one core for two or three whole cycles of requests. All these heir
 
 First releases of the old and the new version were equally fast, and one old heir of another first release ran at 97 too. A start's first 80,000 requests cost no more than before.
 
-We found one cause. A handle's forms inherit no profile, and an heir now compiles them after a few hundred requests. Three hot forms then call `allocateInstance` in place of inlining it, and that is a call into the VM for 0.8% of the time. Other callees without a profile may fare alike. The last patch removes those calls, but came too late to be tested, and explains a third at most.
-The next thing to try is to compile the hot list again once the heir is done, when nobody waits for it. That would take 9 s of its core.
+We found one cause. A handle's forms inherit no profile, and an heir now compiles them after a few hundred requests. Three hot forms then call `allocateInstance` in place of inlining it, and that is a call into the VM for 0.8% of the time. Other callees without a profile may fare alike. To force that inlining explains a third of the loss at most.
+
+## Getting the speed back
+
+We then combined the remedies. Each variant below forces that inlining, and had three heirs of one first release. Three to seven starts shared a core for requests 80,000 to 160,000, always with an old heir's among them. The speeds are fitted over all those groups. One start varies by about a point. The machine was crowded, so the times are of the seeder's CPU.
+
+| Heir of payments | Speed, and by seeder | Starts | CPU seconds until done | Its growth of the store, MB |
+| --- | --- | --- | --- | --- |
+| Old | 100; 100.3, 100.3, 99.0 | 42 | 105 to 116 | 48 to 50 |
+| The quick heir, without the forced inlining | 98.0; 98.4, 97.5 | 30 | 39, 47 | 57 |
+| **No method inlines little** | 100.5; 100.9, 100.6, 99.9 | 33 | 49 to 50 | 64 to 66 |
+| **The same, as it is in the product** | 100.4; 99.8, 100.3, 101.0 | 9 | 48 to 56 | 55 to 64 |
+| One thread for C2 until the sweep has counted 100,000 calls | 100.9; 101.1, 101.3, 100.2 | 12 | 55 to 60 | 50 to 53 |
+| That, and C1 profiles grafted methods | 100.3; 100.7, 100.7, 99.4 | 12 | 58 to 64 | 49 to 54 |
+| Those two, and no stray calls are allowed for | 101.0; 101.1, 101.2, 100.6 | 21 | 50 to 63 | 48 to 50 |
+| Those two, and no method inlines little | 100.7; 99.8, 102.4, 99.9 | 12 | 61 to 68 | |
+| One thread during the wait, and no stray calls | 100.2; 99.2, 101.7, 99.7 | 12 | 52 to 58 | |
+| That, and no method inlines little | 100.2; 100.2, 100.3, 100.3 | 12 | 57 to 67 | |
+
+All reach the old speed, and they differ by no more than the noise. We kept the quickest, which is one condition: an heir's sweep inlines as usual. It leaves the hot list's three threads alone, for which early starts wait, and it changes nothing for a first release.
+Its price is 6 s of C2 and up to a sixth more in the store than the quick heir's. A start's peak memory was 290 and 294 MB, against 292 with an old heir's code. The seeder's was 363 to 372 MB, against 367.
+
+We suppose that a quick heir took methods of rare requests for disused ones, since it counts their calls so early. We did not check that on single methods, nor time the kept remedy again without the forced inlining. We did not try to compile the hot list again after the sweep.
+
+### Documents
+
+Each kind had two heirs. The old ones were done after 273 and 298 s, the quick ones after 79 and 88, and those with the two changes after 88 and 110.
+
+| Speed, where the old heir's is 100 | Requests 40,000 to 80,000; 12 starts each | 140,000 to 180,000; four pairs each |
+| --- | --- | --- |
+| The quick heir | 89.7 | 99.9 to 102.8 |
+| With the two changes | 90.0 | 98.3 to 101.9 |
+| The first release, with today's seeder; four pairs | 87.5, 88.8, 91.3, 101.0 | |
+
+So documents had lost no steady speed, and the two changes gain nothing there. They may lose a point or two, which four pairs cannot tell.
+The first column is no steady speed. A start of today's version spends about 0.8 s more in its own C2 than one of the old version, mostly in that stretch. That is so with a first release's code too, and we do not know why. Its first 40,000 requests cost about 0.3 s less.
 
 ## What failed
 
@@ -71,4 +107,4 @@ The next thing to try is to compile the hot list again once the heir is done, wh
 
 ## Not run
 
-Two cores with G1, shop, and any timing on JDK 21. `lab fuzz --java` with false profiles had no fault in ten programs.
+Two cores with G1, shop, and any comparison of speeds on JDK 21. One heir of payments on that JDK was done after 64 s, with right answers. A whole rollout was not timed with the two changes. `lab fuzz --java` with false profiles had no fault in ten programs before them.
