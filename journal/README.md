@@ -82,6 +82,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Steady speed with receivers by context](steady-speed-with-contexts.md)
 - [The figures of 0.7 for single starts](figures-of-0.7.md)
 - [Warm starts after the work on seeders](warm-starts-after-the-seeders-work.md)
+- [Figures after dividing the work](figures-after-dividing-the-work.md)
 - [Woven methods](woven-methods.md)
 - [Repairing a slow build](repairing-a-slow-build.md), and [why that is gone](no-automatic-repair.md)
 - [Huge pages by default](huge-pages.md)

@@ -268,3 +268,73 @@ The controls give the steady speed to 1.3 points, or 50 cores. Against the twins
 ## The question a fourth time, after the work was divided anew
 
 Seeders now compile in another order and share their lists, early starts take code differently, the nodes do less, and no start is a control. Do the gates for a rollout hold at full size under the same faults, and what is the largest part that is left? As before, one machine cannot keep 220 instances busy on a core each. A rehearsal on two machines of eight cores comes first, so that the large cluster is held only for its runs.
+
+### The runs
+
+The commands, the faults and the recorder's load were those above, and the partition came at 54 s. Each case ran once, with these differences:
+
+- Both releases ran at 3b5ddbe0, at the same time, each on 28 machines (Zen 4) and five nodes of its own. The next release's cache had been seeded by 56 starts of builds 1 and 2, and not by a rollout of 800.
+- Both herds ran at 98a363a0 on 100 machines (Zen 5). The unseeded one had 800 starts, and seeded the cache for the other. The lone starts and the seeded herd had `--auto-seed`. The two nodes that fell silent, between 0.6 and 2.2 s, were not chosen as the busiest.
+- Two changes came later and make seeding longer: a first release's seeder [waits for a quiet spell again](bugs/long-boot-finishes-a-first-seeder.md) before it says that it is done, and [an heir takes more care](a-quicker-heir.md).
+
+All 4,035 million answers matched plain `java`'s, no start failed, and every saved publish was fetched by name. The recorder's promises held in both releases. The unseeded herd had no recorder. In the seeded one we ended it before its last audit, and its other checks held.
+
+### The gates
+
+| Gate | Asked | 160ad050 | Now | |
+| --- | --- | --- | --- | --- |
+| Times less lost, a first release | 5 | 3.0 | 4.7 (8.8 s against 41.8); about 5.4 without the recorder | **Missed** as measured |
+| The next release | 7 | 4.0 | 5.3 (7.3 s against 38.8); about 6.3 without the recorder | **Missed** |
+| A first release's two builds are seeded (s) | 90 | 209; over 291 | 79; over 129, when we stopped looking | **Missed** |
+| The next release's | 45 | By 128 | 71; 93 | **Missed** |
+| An unseeded herd's work not done, with the nodes, of plain `java`'s | 100% | 114% | 88% (37.3 s against 42.5) | Met |
+| A seeded herd, of a lone start's loss | 1.1 | 1.5 | 1.18 (4.72 s against 3.99) | **Missed** |
+| A late start's loss (s) | No worse | 5.1 to 5.7 | 4.8; 4.2 | Met |
+
+### The table
+
+| | First release | Next release | Unseeded herd | Seeded herd |
+| --- | --- | --- | --- | --- |
+| **Lost capacity a start, mean, with the nodes (s)** | **8.8** | **7.3** | **36.4** | **4.8** |
+| The limit (s); times the limit | 1.8; 4.9 | 1.7; 4.3 | 1.7; 21 | 1.7; 2.8 |
+| Plain `java` (s): twins; controls | 41.8; 43.1 | 38.8; 40.6 | 40.5 | |
+| Steady speed, % of the controls'; of the twins' | 101.6; 104.1 | 101.5; 107.8 | -; 100.0 | |
+| Starts that never held 90%: of 800; of the 100 controls | 10; 4 | 3; 0 | 14 | |
+| **Seconds from a launch: 50%; 90%; the last** | | | | |
+| The agent runs | 0.27; 0.37; 1.4 | 0.26; 0.36; 0.7 | 0.28; 0.37; 0.8 | 0.23; 0.35; 1.4 |
+| The pack is complete | 1.3; 2.0; 34 | 1.2; 1.8; 32 | 0.5; 0.6; 1.0 | 3.2; 4.8; 5.8 |
+| The first answer | 4.0; 5.9; 13 | 4.0; 5.4; 19 | 5.9; 7.0; 9.3 | 4.4; 5.6; 8.7 |
+| Full speed | 7.0; 22; 132 | 6.8; 14; 110 | 52; 60; 120 | 7.4; 10; 24 |
+| **Single requests (ms): typical; slowest 1%; the last** | | | | |
+| A fetch | 6; 22; 331 | 6; 34; 324 | | 10; 265; 1,124 |
+| A publish | 12; 50; 436 | 11; 41; 1,234 | | 23; 390; 672 |
+| From a save to a follower | 37; 105; 315 | 33; 113; 167 | | 19; 706; 706 |
+| **A start's core until full speed, quickest 90% (s)** | 7.7 | 7.0 | 50.5 | 7.1 |
+| Computing: the service; the agent; C1; C2; the collector | 4.2; 1.4; 0.6; 0.4; 0.3 | 3.9; 1.4; 0.5; 0.2; 0.3 | 24.3; 1.6; 3.7; 16.4; 0.6 | 3.7; 1.3; 0.6; 0.4; 0.3 |
+| Waiting: for the disk or the cache; for the core | 0.00; 0.9 | 0.00; 0.7 | 0.00; 4.0 | 0.00; 0.9 |
+| **A seeder's core until full speed (s):** the service; the agent; C1; C2; others | 28; 10; 5; 24; 10 | 13; 9; 3; 24; 3 | 28; 10; 4; 25; 4 | |
+| Peak memory, median (MB): a seeder; a start of the first 15 s; a late one; plain | 391; 381; 307; 322 | 377; 330; 305; 322 | 392; 378; -; 322 | -; -; 309; - |
+| The nodes' CPU time (s); sent (GB) | 1,560; 17.4 | 1,680; 11.1 | 301; 15.6 | 39; 8.3 |
+| **Seconds of the mean loss:** 609 later starts | 3.7 | 3.2 | | |
+| 154 early starts | 2.2 | 1.2 | | |
+| The nodes, with the recorder | 2.0 | 2.1 | | |
+| Six seeders; 31 starts in the outage | 0.5; 0.5 | 0.3; 0.5 | | |
+| The slowest 80 starts: early; seeders; in the outage; others | 45; 6; 14; 15 | 34; 6; 23; 17 | | |
+
+| Mean loss of a start that was launched at (s) | 0 to 15 | 15 to 30 | 30 to 45 | 45 to 80, with the partition | 80 to 120 |
+| --- | --- | --- | --- | --- | --- |
+| First release | 31.5 | 19.8 | 10.5 | 9.7 | 4.5 |
+| Next release | 9.8 | 5.8 | 4.6 | 8.0 | 4.0 |
+
+**The recorder's share** is an estimate. Idle nodes used 0.15 cores. With only the recorder they used 1.5 to 1.8, and amid the first release's later starts 1.4 to 1.5, so the two loads share work and do not add up. Taking 1.0 to 1.25 s off leaves 0.7 to 1.15 s a start. The unseeded herd, which had no recorder, cost the nodes 0.38 s a start in 145 s.
+
+**Halfway,** at d3e7e2b4, the first release lost 9.1 s a start, and its builds were seeded after 89 and 113 s. At 451a73d3 an unseeded herd of 224 on Zen 4 left only 51% of plain `java`'s work undone. But there C2 rested for up to 2 s after the last entry, which breaks the 200 ms, so that figure is void and the rest was cut to 150 ms.
+
+### What stands in the way
+
+- **A later start is half of the loss, and its core is full.** Of its 4.2 to 4.8 s, the agent takes 1.4 and the JVM's compilers 0.7. [The rest](a-warm-starts-remainder.md) is mostly the service's own loading of classes. For the next release's gate all else together could take 2.3 s, and early starts, seeders and the outage alone take 2.0.
+- **No hot code exists for the first 30 s of a first release.** The seeder's boot and profiles take 15 to 22 s, which [more seeders cannot divide](sharing-the-hot-list.md). A shorter wait cost three points of steady speed.
+- **A seeder's core is full for 65 s, and an heir's for 45.** A build is seeded when the last of three cohorts is, and that one's first start came at 7 or 10 s, on whichever host. The first release's slower build had 94% of its entries by 85 s. We do not know why its seeder had not said that it was done by 129 s, and it was by the end.
+- **An unseeded herd's C2 goes on between the feed's batches,** which come 250 to 400 ms apart, and so it still compiles for 16 s. A seeder that publishes evenly, or says within each 200 ms that more is coming, might bring back the 51%.
+- **A seeded herd waits for bytes.** Three nodes sent nearly all of 8.3 GB, and the median pack took 3.2 s in place of 1.2. The gate takes a smaller pack, or relays.
+- **The nodes each compress and plan the same packs,** [about four times an entry](what-a-rollout-costs-the-nodes.md), and used 4.6 cores during a seeding.
