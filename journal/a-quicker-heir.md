@@ -1,8 +1,8 @@
-# An heir is done in 50 to 57 s, and its code is as fast as before
+# An heir is done in 48 to 57 s, and its code is as fast as before
 
 **Problem.** On one busy core, the next release of payments was seeded after 118 s, and the gate is 45.
 
-**Result.** We reached 45 s, but that heir's code was 2 to 2.5 points slower. [Two changes](#getting-the-speed-back) got the speed back for about 6 s, so the gate is missed. The sections before that one are of the heir without them.
+**Result.** We reached 45 s, but that heir's code was 2 to 2.5 points slower. [Two changes](#getting-the-speed-back) got the speed back for 6 to 10 s, so the gate is missed. The sections before that one are of the heir without them.
 
 A script ran one seeder with `--auto-seed`, the serial collector and full load, and compared every answer with plain `java`'s. The machine was shared, and a core's speed drifted by a fifth. Our nodes often ran on the seeders' cores, so a seeder's CPU time in all is the better figure. *Old* is f2149ea4.
 
@@ -70,7 +70,7 @@ We then combined the remedies. Each variant below forces that inlining, and had 
 
 | Heir of payments | Speed, and by seeder | Starts | CPU seconds until done | Its growth of the store, MB |
 | --- | --- | --- | --- | --- |
-| Old | 100; 100.3, 100.3, 99.0 | 42 | 105 to 116 | 48 to 50 |
+| Old | 100; 100.3, 100.3, 99.0 | 42 | 108 to 116 | 48 to 50 |
 | The quick heir, without the forced inlining | 98.0; 98.4, 97.5 | 30 | 39, 47 | 57 |
 | **No method inlines little** | 100.5; 100.9, 100.6, 99.9 | 33 | 49 to 50 | 64 to 66 |
 | **The same, as it is in the product** | 100.4; 99.8, 100.3, 101.0 | 9 | 48 to 56 | 55 to 64 |
@@ -82,7 +82,7 @@ We then combined the remedies. Each variant below forces that inlining, and had 
 | That, and no method inlines little | 100.2; 100.2, 100.3, 100.3 | 12 | 57 to 67 | |
 
 All reach the old speed, and they differ by no more than the noise. We kept the quickest, which is one condition: an heir's sweep inlines as usual. It leaves the hot list's three threads alone, for which early starts wait, and it changes nothing for a first release.
-Its price is 6 s of C2 and up to a sixth more in the store than the quick heir's. A start's peak memory was 290 and 294 MB, against 292 with an old heir's code. The seeder's was 363 to 372 MB, against 367.
+Its price is 4 to 7 s of C2 and up to a sixth more in the store than the quick heir's. A start's peak memory was 290 and 294 MB, against 292 with an old heir's code. The seeder's was 363 to 372 MB, against 367.
 
 We suppose that a quick heir took methods of rare requests for disused ones, since it counts their calls so early. We did not check that on single methods, nor time the kept remedy again without the forced inlining. We did not try to compile the hot list again after the sweep.
 
