@@ -2,7 +2,7 @@
 
 **Question.** Seeders now [compile in another order](real-callers.md), and [share the hot list](sharing-the-hot-list.md). Did steady speed, a lone start or memory get worse than at 160ad050?
 
-**Answer.** Not beyond the noise, but the steady speed of documents is in doubt. It was lower in both shapes, and the other five rows were higher. A lone start loses about what it did. Memory is the same or lower, and seeding takes 55 to 74% of the time.
+**Answer.** Perhaps, in two places. Documents was about one point slower in all three comparisons, while the other five rows were faster. A lone start lost 0.1 to 0.3 s more in all four comparisons of the usual shape, and less in all four of the small one. Both are at the edge of the noise. A warm instance's memory is the same or lower, and seeding takes 55 to 76% of the time.
 
 ## Method
 
@@ -17,11 +17,14 @@ compare() {
 compare --services documents,payments,routes --skip '(documents|routes) usual' --starts 4 --variant 'mid ../f2149ea4'
 # At d3f38d85, 12 minutes:
 compare --services shop,quotes,documents --skip '(shop|documents) small|quotes usual' --starts 3
+# At d3f38d85 again, as documents was in doubt, 5 minutes:
+./fleetwarm lab compare --services documents --shapes usual --seeders 4 --starts 5 --twins 3 --pair-seconds 8 \
+  --cores 5-31 --variant 'old ../160ad050' --variant new
 ```
 
 *Old* is 160ad050. *Mid* is f2149ea4, which has [the fix for full heaps](bugs/full-heap-drops-a-frame-with-a-removed-object.md) and none of the speed work. A seeder had `--seed`, two hardware threads, and other requests than the timed ones. Its peak is its `VmHWM`, read once a second.
 
-About 20 threads were busy on average, which slows a start, so compare seconds only within a service and shape. In the second command the host was busy too: the virtual cores waited 1,671 s for it, beside 14,025 s of work. In the first they waited 31 s.
+About 20 threads (15 in the third command) were busy on average, which slows a start, so compare seconds only within a service and shape. In the second command the host was busy too: the virtual cores waited 1,671 s for it, beside 14,025 s of work. In the others they waited 31 and 24 s. A new seeder is done sooner, so its starts run earlier than the old one's, beside other work.
 
 ## The table
 
@@ -45,13 +48,15 @@ Speeds are means, and the rest are medians. [The lab's page](../lab/README.md#ju
 | | New | 109.5 (107, 109, 112) | 7.22 | **6.44** | 99 | 359 | 12.2 | 119 |
 | Documents, usual | Old | 103.7 (104, 103, 103) | 2.48 | 1.42 | 102 | 533 | 17.3 | 155 |
 | | New | **101.7** (105, 102, 98) | **2.64** | **1.44** | 102 | 495 | 13.9 | 108 |
+| The same again | Old | 103.2 (102, 104, 104, 102) | 2.01 | 1.09 | 101 | 530 | 17.0 | 135 |
+| | New | **102.3** (101, 102, 102, 104) | **2.29** | **1.15** | 99 | 496 | 14.5 | 103 |
 | Shop, usual | Old | 108.3 (107, 107, 111) | 10.06 | 9.14 | 108 | 630 | 28.7 | 357 |
 | | New | 111.3 (109, 113, 112) | **10.26** | **9.57** | 101 | 539 | 24.1 | 256 |
 
-Bold figures are worse than the old ones. Pairs scatter by about 3 points, so a difference of two speeds has a standard error of at least 1.2 to 1.4 points. Starts scatter by 0.3 to 0.9 s.
+Bold figures are worse than the old ones. Pairs scatter by about 3 points, so a difference of two speeds has a standard error of at least 0.9 to 1.4 points. Starts scatter by 0.3 to 0.9 s.
 
-- Documents is 0.6 and 2.0 points under the old version. In the small shape it is 2.7 under the middle one, and each new seeder is under each of that version's. We did not look for a cause.
-- The losses fell by 0.1 to 0.35 s in all four small rows, and rose by 0.1 to 0.2 s in all three usual ones. No single difference stands out from the scatter.
+- Documents is 0.6, 2.0 and 0.9 points under the old version. In the small shape it is 2.7 under the middle one, and each new seeder is under each of that version's. We did not look for a cause.
+- The losses fell by 0.1 to 0.35 s in all four small rows, and rose by 0.1 to 0.3 s in all four usual ones. In the repeat of documents, the mean loss by own speed rose from 2.08 to 2.32 s, which is a little over two standard errors. We did not separate the product's part from that of the starts' order.
 - The middle version is 2 to 3 points under the old one in payments and routes. The new one has won that back.
 
 ## Every run
@@ -76,6 +81,8 @@ Semicolons divide the seeders' pairs. Losses go by each start's own speed, in th
 | Quotes, small, new | 109.3 106.3 106.0; 110.7 107.9 107.9; 113.4 112.1 111.7 | 6.70 6.56 6.62 7.37 7.47 7.50 7.47 7.27 7.84 | 119 117 119 | 465 451 445 |
 | Documents, usual, old | 108.4 100.5 104.5; 101.4 103.0 106.1; 104.9 104.2 100.5 | 3.23 2.58 3.19 2.47 2.41 2.49 2.29 2.71 2.57 | 155 149 155 | 457 463 466 |
 | Documents, usual, new | 106.2 105.9 103.1; 104.1 103.7 97.2; 96.9 102.0 96.0 | 2.74 2.46 3.46 2.75 2.74 2.44 2.49 2.31 2.82 | 120 106 108 | 455 444 474 |
+| Documents, usual, old, again | 101.6 103.0 103.5 100.7 103.2; 99.4 105.6 101.2 106.0 108.9; 101.6 105.7 104.2 102.3 108.6; 98.1 103.5 104.3 102.9 99.0 | 1.54 2.26 2.17 1.69 2.31 2.26 2.08 2.45 2.62 2.78 2.14 2.39 1.90 1.71 1.78 1.96 1.86 2.03 2.02 1.58 | 134 134 135 136 | 471 456 479 462 |
+| Documents, usual, new, again | 102.0 99.6 103.6 98.9 102.4; 102.3 101.7 101.5 100.7 104.1; 103.1 106.3 97.4 103.2 99.5; 102.3 105.1 106.0 104.6 102.3 | 2.75 2.58 2.46 2.09 2.43 3.00 2.37 2.81 2.34 2.10 2.25 2.07 1.47 1.85 2.34 2.53 2.66 2.21 2.10 1.97 | 93 97 103 105 | 474 481 468 473 |
 | Shop, usual, old | 106.7 108.7 106.1; 106.9 106.2 108.0; 110.6 110.9 110.8 | 10.13 10.24 9.97 10.02 11.00 10.01 10.19 11.29 12.20 | 352 357 392 | 760 620 589 |
 | Shop, usual, new | 108.2 109.5 108.0; 108.6 114.7 116.6; 111.0 114.4 110.4 | 10.49 10.77 10.87 11.73 11.01 10.34 9.49 10.05 10.10 | 252 256 269 | 619 562 612 |
 
@@ -86,4 +93,4 @@ Semicolons divide the seeders' pairs. Losses go by each start's own speed, in th
 - Shop in the small shape, routes and quotes in the usual one, the other samples, the kernels, and any outside service.
 - JDK 21, ZGC, agents, an AOT cache, small pages and latency.
 - Plain `java`'s starts and its peak memory. So there is no ratio of losses here, and peaks compare only the versions.
-- Five pairs for each seeder, as [the figures](../docs/figures.md) have. These had three or four.
+- Five pairs for each seeder, as [the figures](../docs/figures.md) have. All but the repeat had three or four.
