@@ -64,7 +64,10 @@ class SecretsIT {
   @Test
   void nodesDisk_holdsTheEntryAndNoSecret() throws Exception {
     StringBuilder disk = new StringBuilder();
-    Folders.read(box.path("data")).values().forEach(file -> disk.append(text(file)));
+    Map<String, byte[]> files = Folders.read(box.path("data"));
+    // Its 24 MB are random, and hold any four bytes in one run of 180.
+    assertThat(files.remove("node-0/ballast")).isNotNull();
+    files.values().forEach(file -> disk.append(text(file)));
 
     assertThat(disk.indexOf(HANDLE)).as("the entry").isPositive();
     for (String secret : List.of(KEY, PIN)) {
