@@ -1,15 +1,15 @@
-# "doctor" says that later starts get this JVM's code, and exits with 0, where a quota is reached or the release is revoked (open)
+# `doctor` says Yes where no code is saved
 
 **Found by** a model tester, at 642e7c48.
 
-**Promise:** L16. `doctor` exits with 0 only if the cache has code for the JVM, or if that would seed.
+**Showed as.** `doctor --auto-seed` said that later starts get this JVM's code, and exited with 0. But the service was at its quota, or the release was revoked, and every start stayed cold.
 
-**Severity:** false success. It says "this JVM can seed its build, and later ones then get its code", and every start stays cold.
+**Cause.** The doctor looked only at whether a node was ready, and at the notes of its one fingerprint. A build with no code has no notes, and only the nodes know its release's revocation.
 
-**Trigger:** `doctor --auto-seed` or `--seed` for a build with no code yet, while its service is at its quota, or after `revoke NAME` of its release. By reading, a full node does the same.
+**Fix.** The doctor asks each node for its `Outlook` for the fingerprint and traits. The node answers from its quotas and the release's stand-ins, and stores nothing. One node's revocation is a No, and so is a lack of room that leaves no majority.
 
-**Cause:** `Doctor.examineCache` looks only at whether a node is ready, and at the notes of this one fingerprint. The nodes' state, in the same answer, says "full". Nothing asks whether the release is revoked, which the nodes apply only to a publish.
+A trial publish would have needed no new request. But it would date the build, and a reader's key could not make it. A field in the answer to `Nearest` would have broken earlier clients, which refuse an answer with more bytes.
 
-**Seen:** both forms 3 of 3. The controls say Yes before the triggers, and No for the revoked build itself.
+**Cost.** One more round of requests in `doctor`. Nodes of earlier releases cannot answer, and count as having room.
 
-**Test.** `faults/cluster/doctor-says-yes-where-no-code-is-saved`, an expected failure.
+**Test.** `faults/cluster/doctor-says-yes-where-no-code-is-saved`, which failed 3 of 3 before.

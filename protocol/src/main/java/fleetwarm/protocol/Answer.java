@@ -26,6 +26,7 @@ public sealed interface Answer
         Answer.Retiring,
         Seating,
         Savings,
+        Outlook,
         NodeStatus {
   void write(ByteWriter out);
 
@@ -50,6 +51,7 @@ public sealed interface Answer
           case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
           case Savings.KIND -> Savings.read(in);
+          case Outlook.KIND -> Outlook.read(in);
           case Advice.KIND -> Advice.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);
         };

@@ -74,6 +74,7 @@ public final class Incoming {
         || request instanceof Request.FetchName
         || request instanceof Request.Report
         || request instanceof Request.Nearest
+        || request instanceof Request.AskOutlook
         || request instanceof Request.Measure
         || request instanceof Request.AskSavings
         || (request instanceof Request.Bid bid && bid.stance() == Stance.WATCHING)

@@ -38,6 +38,7 @@ public sealed interface Request {
           case StatusPage.KIND -> new StatusPage(Fields.readFlag(in) ? Hash.read(in) : null);
           case Retire.KIND -> Retire.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
+          case AskOutlook.KIND -> new AskOutlook(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
           case ListFollowers.KIND -> new ListFollowers();
           case ListConfirmations.KIND -> new ListConfirmations(Hash.read(in));
@@ -383,6 +384,17 @@ public sealed interface Request {
     @Override
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
+    }
+  }
+
+  /** Asks for the {@link Outlook} of a build with these traits. It stores nothing. */
+  record AskOutlook(Hash fingerprint, Traits traits) implements OfBuild {
+    static final int KIND = 50;
+
+    @Override
+    public void write(ByteWriter out) {
+      fingerprint.write(out.u8(KIND));
+      out.string(traits.text());
     }
   }
 

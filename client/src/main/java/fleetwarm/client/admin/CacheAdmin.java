@@ -30,6 +30,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Outlook;
 import fleetwarm.protocol.Repair;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
@@ -255,6 +256,18 @@ public final class CacheAdmin implements AutoCloseable {
   /** Asks them likewise what each build saves. */
   public List<Savings> savings(List<Address> asked) throws InterruptedException {
     return gather(asked, new Request.AskSavings(), Savings.class, earlier -> {});
+  }
+
+  /** Asks them likewise what they would do with the code of a build that has these traits. */
+  public List<Outlook> outlooks(List<Address> asked, Hash fingerprint, Traits traits)
+      throws IOException, InterruptedException {
+    Request request = new Request.AskOutlook(place(fingerprint), traits);
+    List<Address> earlier = new ArrayList<>();
+    List<Outlook> outlooks = gather(asked, request, Outlook.class, earlier::add);
+    if (outlooks.isEmpty() && earlier.isEmpty()) {
+      throw new IOException("no node has told whether it would save the build's code");
+    }
+    return outlooks;
   }
 
   /** Tells which nodes are of a release that cannot read the request. */

@@ -12,7 +12,9 @@ import fleetwarm.hotspot.vm.Conformance;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Outlook;
 import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Traits;
 import fleetwarm.sharing.Division;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -149,11 +152,14 @@ final class Doctor {
     List<CacheAdmin.NodeAnswer> answers = admin.status();
     Optional<NodeStatus.Build> held = find(answers, fingerprint);
     long entries = held.isPresent() ? held.get().entries() : 0;
-    if (held.isPresent() && held.get().notes().revoked()) {
-      refuse("its build is revoked", "Deploy it under a new --name");
-    }
     List<Address> answering =
         answers.stream().filter(each -> each.status() != null).map(each -> each.address()).toList();
+    Traits traits = Traits.of(build.traits());
+    List<Outlook> outlooks = admin.outlooks(answering, fingerprint, traits);
+    if ((held.isPresent() && held.get().notes().revoked())
+        || outlooks.stream().anyMatch(Outlook::isRevoked)) {
+      refuse("its build is revoked", "Deploy it under a new --name");
+    }
     if (isKnownToHaveAStray(admin, fingerprint, held, answering)) {
       String finding = "a seeder of this build has given up, as " + Standing.HAS_STRAY;
       // Those two options leave the fingerprint as it is, so they may be the cure.
@@ -170,7 +176,7 @@ final class Doctor {
     }
     String lack = "the cache has no code for this build";
     if (entries == 0) {
-      lack += "; " + admin.compare(fingerprint, Traits.of(build.traits()));
+      lack += "; " + admin.compare(fingerprint, traits);
     }
     if (!options.seed && !options.autoSeed) {
       refuse(
@@ -179,8 +185,26 @@ final class Doctor {
     } else if (entries == 0) {
       note(lack);
     }
+    requireRoom(answers, outlooks);
     rehearse();
     end("Yes: this JVM can seed its build, and later ones then get its code.", SHARES);
+  }
+
+  /** A node of an earlier release gives no outlook, and counts as one with room. */
+  private static void requireRoom(List<CacheAdmin.NodeAnswer> answers, List<Outlook> outlooks) {
+    List<Outlook> full = outlooks.stream().filter(each -> !each.fullness().isEmpty()).toList();
+    if (full.isEmpty()) {
+      return;
+    }
+    List<NodeStatus> heard =
+        answers.stream().map(CacheAdmin.NodeAnswer::status).filter(Objects::nonNull).toList();
+    List<Member> fullMembers = full.stream().map(Outlook::member).toList();
+    if (NodeStatus.members(heard, each -> each.ready() && !fullMembers.contains(each.member()))
+        < fullMembers.get(0).majority()) {
+      refuse(
+          "the cache would not save this JVM's code, as " + full.get(0).fullness(),
+          "Retire builds to make room, or raise the nodes' limit");
+    }
   }
 
   /** Only a service at work meets a stray, so this goes by what the build's seeders have told. */

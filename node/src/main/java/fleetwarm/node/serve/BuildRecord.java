@@ -48,6 +48,13 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
     return Release.of(status(0, 0));
   }
 
+  /** Its release once a publisher has told these traits. */
+  Release releaseWith(Traits traits) {
+    List<Note> told = new ArrayList<>(notes.notes());
+    told.addAll(derivedFrom(traits, 0));
+    return new BuildRecord(held, codeEntries, new BuildNotes(told), 0).release();
+  }
+
   NodeStatus.Build status(long lastUsedMs, long lastSeenInUseMs) {
     return new NodeStatus.Build(
         fingerprint(),

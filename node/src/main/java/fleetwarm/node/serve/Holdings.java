@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,18 @@ final class Holdings {
         room.quotas.whyNodeIsFull(all.bytes, room.spool.freeBytes()),
         reasons,
         room.spool.isStarved());
+  }
+
+  /** Why this build would take no more code, or the empty string. */
+  synchronized String whyFull(Holding build) {
+    Hash fingerprint = build.id().fingerprint();
+    return Stream.of(
+            room.quotas.whyServiceIsFull(bytesBeside(fingerprint), fingerprint),
+            room.quotas.whyBuildIsFull(build),
+            room.quotas.whyNodeIsFull(all.bytes, room.spool.freeBytes()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse("");
   }
 
   /** In the order of their fingerprints. Each is looked up only as it is taken. */

@@ -24,6 +24,7 @@ import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
+import fleetwarm.protocol.Outlook;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
@@ -182,6 +183,8 @@ public final class Service {
         statuses.answer(member -> new Followers(member, followersFor(reply)), reply);
       } else if (request instanceof Request.ListConfirmations asked) {
         statuses.answer(member -> countConfirmations(asked.fingerprint(), member), reply);
+      } else if (request instanceof Request.AskOutlook asked) {
+        statuses.answer(member -> outlook(asked, member), reply);
       } else if (request instanceof Request.Measure measure) {
         measure(measure, reply);
       } else if (request instanceof Request.AskSavings) {
@@ -208,6 +211,15 @@ public final class Service {
     confirmations.count(build, context.nowMs());
     return new Confirmations(
         member, revocations.has(build), confirmations.of(build, context.nowMs()));
+  }
+
+  private Outlook outlook(Request.AskOutlook asked, Member member) {
+    Holding build = context.shelf().build(asked.fingerprint());
+    boolean isRevoked =
+        revocations.has(asked.fingerprint())
+            || records.of(build).releaseWith(asked.traits()).standIns().stream()
+                .anyMatch(revocations::has);
+    return new Outlook(member, isRevoked, holdings.whyFull(build));
   }
 
   /** Every member must vote, and by then its shelf has each note that it has acknowledged. */
