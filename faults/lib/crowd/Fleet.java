@@ -34,6 +34,8 @@ public final class Fleet {
   static final Queue<Instance> instances = new ConcurrentLinkedQueue<>();
   static final Queue<long[]> samples = new ConcurrentLinkedQueue<>();
   static final Map<Long, Long> savedAt = new ConcurrentHashMap<>();
+  static final Map<Long, Long> sentAt = new ConcurrentHashMap<>();
+  static final Queue<long[]> starts = new ConcurrentLinkedQueue<>();
   static final Map<Integer, long[]> variants = new ConcurrentHashMap<>();
 
   static final class Instance implements Receiver {
@@ -59,6 +61,9 @@ public final class Fleet {
         if (!Arrays.equals(code.raw(8), head(build, routine))) {
           wrong.incrementAndGet();
         } else if (routine >= NEWS) {
+          byte[] rest = code.raw(code.remaining());
+          byte[] sent = code(build, routine, 8 + rest.length);
+          wrong.addAndGet(Arrays.equals(rest, 0, rest.length, sent, 8, sent.length) ? 0 : 1);
           news.putIfAbsent(routine, now());
         } else {
           synchronized (got) {
@@ -258,6 +263,8 @@ public final class Fleet {
       case "churn" -> churn(n[0], n[1], n[2], n[3], n[4]);
       case "flood" -> flood(n[0], n[1], n[2], n[3], n[4]);
       case "seed" -> seed(n[0], n[1], n[2], n[3], n[4]);
+      case "sprinkle" -> sprinkle(n[0], n[1], n[2], n[3], n[4]);
+      case "record" -> record();
       case "feed" -> feed(n[0], n[1]);
       case "probe" -> probe(n[0], n[1]);
       case "samples" -> samples(longs[0], longs[1]);
@@ -383,9 +390,12 @@ public final class Fleet {
           .start(
               new FutureTask<>(
                   () -> {
-                    try (CacheClient client = start(build, true, false).client;
+                    Instance instance = start(build, true, false);
+                    try (CacheClient client = instance.client;
                         Candidacy candidacy = bid(build, true)) {
-                      Thread.sleep(1000L * lifeS);
+                      var unused = instance.up.await(lifeS, TimeUnit.SECONDS);
+                      starts.add(new long[] {instance.startMs, now(), instance.count()});
+                      sleepUntil(instance.startMs + 1000L * lifeS);
                     }
                     return null;
                   }));
@@ -424,6 +434,7 @@ public final class Fleet {
             long at = now();
             List<Publication> sent = new ArrayList<>();
             for (int k = 0; k < perParcel; k++) {
+              sentAt.put((long) build << 32 | NEWS + i * perParcel + k, at);
               sent.add(publish(client, build, NEWS + i * perParcel + k, bytes));
             }
             for (int k = 0; k < perParcel; k++) {
@@ -437,6 +448,62 @@ public final class Fleet {
           });
     }
     return "{\"saves\":%s,\"unsaved\":%d}".formatted(saves, unsaved.get());
+  }
+
+  /** Gives one build after another an entry of news, each from a new publisher. */
+  static String sprinkle(int first, int builds, int perSecond, int bytes, int seconds)
+      throws Exception {
+    long began = now();
+    parallel(
+        perSecond * seconds,
+        i -> {
+          sleepUntil(began + 1000L * i / perSecond);
+          int build = first + i % builds;
+          int routine = NEWS + i / builds;
+          sentAt.put((long) build << 32 | routine, now());
+          try (CacheClient client = CacheClient.startWithoutReceiving(config(build, false))) {
+            if (publish(client, build, routine, bytes).await(60_000) == Publication.State.SAVED) {
+              savedAt.put((long) build << 32 | routine, now());
+            }
+          }
+        });
+    return "{}";
+  }
+
+  /**
+   * All that is needed to time news across machines. A save is a build, a routine, and when it was
+   * sent and saved. An arrival is a build, a routine, when the last of this JVM's followers got it,
+   * and how many lack it. A follower that booted after the first arrival is not timed.
+   */
+  static String record() {
+    List<Object> saves = new ArrayList<>(), arrivals = new ArrayList<>();
+    sentAt.forEach(
+        (id, at) -> saves.add(List.of(id >> 32, id.intValue(), at, savedAt.getOrDefault(id, 0L))));
+    Map<Integer, List<Instance>> byBuild = new TreeMap<>();
+    instances.forEach(i -> byBuild.computeIfAbsent(i.build, b -> new ArrayList<>()).add(i));
+    byBuild.forEach(
+        (build, its) -> {
+          Map<Integer, Long> first = new TreeMap<>();
+          its.forEach(each -> each.news.forEach((r, at) -> first.merge(r, at, Math::min)));
+          first.forEach(
+              (routine, firstMs) -> {
+                long last = 0, lacking = 0;
+                for (Instance each : its) {
+                  Long at = each.news.get(routine);
+                  lacking += at == null ? 1 : 0;
+                  if (at != null && each.bootedMs != 0 && each.bootedMs < firstMs) {
+                    last = Math.max(last, at);
+                  }
+                }
+                arrivals.add(List.of(build, routine, last, lacking));
+              });
+        });
+    return "{\"at\":%d,\"builds\":%s,\"saves\":%s,\"arrivals\":%s,\"starts\":%s,\"probes\":%s,\"wrong\":%d}"
+        .formatted(now(), byBuild.keySet(), saves, arrivals, rows(starts), rows(samples), wrong.get());
+  }
+
+  static List<String> rows(Collection<long[]> all) {
+    return all.stream().map(Arrays::toString).toList();
   }
 
   /** From each save of {@link #seed} to its last follower in this JVM that was there by then. */
