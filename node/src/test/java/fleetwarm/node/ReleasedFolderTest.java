@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 /** Opens the data folders that write-fixture.sh had each release write. */
 class ReleasedFolderTest {
   static final List<String> RELEASES =
-      List.of("0.1.0", "d6c36f9", "e0f0cbc", "ad5bf258", "5a990681", "cd585b2e");
+      List.of("0.1.0", "d6c36f9", "e0f0cbc", "ad5bf258", "5a990681", "cd585b2e", "160ad050");
 
   @TempDir Path folder;
 
