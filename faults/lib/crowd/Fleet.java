@@ -499,7 +499,8 @@ public final class Fleet {
               });
         });
     return "{\"at\":%d,\"builds\":%s,\"saves\":%s,\"arrivals\":%s,\"starts\":%s,\"probes\":%s,\"wrong\":%d}"
-        .formatted(now(), byBuild.keySet(), saves, arrivals, rows(starts), rows(samples), wrong.get());
+        .formatted(
+            now(), byBuild.keySet(), saves, arrivals, rows(starts), rows(samples), wrong.get());
   }
 
   static List<String> rows(Collection<long[]> all) {

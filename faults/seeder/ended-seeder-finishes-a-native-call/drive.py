@@ -1,4 +1,4 @@
-"""drive.py NODE COMMAND...: the statement is due 3 s after the job has given up, or once its process has ended."""
+"""drive.py NODE COMMAND...: makes the file "due" 3 s after the job's exit, or once its process has ended."""
 import contextlib
 import os
 import signal
@@ -6,9 +6,8 @@ import subprocess
 import sys
 
 node = int(sys.argv[1])
-for name in ("due", "committed"):
-    with contextlib.suppress(OSError):
-        os.remove(name)
+with contextlib.suppress(OSError):
+    os.remove("due")
 job = subprocess.Popen(sys.argv[2:], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 assert job.stdout.readline().startswith("ready")
 os.kill(node, signal.SIGSTOP)
@@ -22,5 +21,4 @@ try:
         job.wait(1)
 finally:
     os.kill(node, signal.SIGCONT)
-print(f"exit {job.wait()}")
-print("committed" if os.path.exists("committed") else "not committed")
+print(job.stdout.read() + f"exit {job.wait()}")

@@ -1,5 +1,4 @@
 // A statement that takes until the file "due" exists, and then commits.
-#include <fcntl.h>
 #include <stdatomic.h>
 #include <unistd.h>
 
@@ -10,5 +9,5 @@ char Java_Job_hasBegun(void) { return has_begun; }
 void Java_Job_execute(void) {
   has_begun = 1;
   while (access("due", F_OK)) usleep(1000);
-  creat("committed", 0600);
+  write(STDOUT_FILENO, "committed\n", 10);
 }
