@@ -53,6 +53,7 @@ public final class Bidder {
   private int lacking;
   private int bar = Casting.NO_REPORTS;
   private Casting place = Casting.choosing(1, /* goesOn= */ false);
+  private long answeredAtMs;
   private int lastWords;
   private boolean isLastWordHeard;
 
@@ -79,6 +80,14 @@ public final class Bidder {
     }
     dueMs = NEVER;
     spokeAtMs = nowMs;
+    // Nodes let only a seeder that they know end a later round.
+    boolean mayBeForgotten =
+        stance == Stance.DONE && !isLastWordHeard && nowMs - answeredAtMs > 2 * HOLD_MS;
+    return mayBeForgotten ? new Bid(fingerprint, cohort, id, Stance.SEEDING, 0) : bid();
+  }
+
+  /** Where it stands, for an instance that has time for one more word. */
+  synchronized Bid bid() {
     return new Bid(fingerprint, cohort, id, stance, lacking);
   }
 
@@ -108,12 +117,13 @@ public final class Bidder {
       }
       lowestBar = Math.min(lowestBar, answer.bar());
     }
+    answeredAtMs = verdict == null ? answeredAtMs : nowMs;
     if (bid.stance().isLastWord()) {
       isLastWordHeard |= verdict != null;
       speakAfter(areAll || ++lastWords == LAST_WORD_TRIES ? NEVER : HOLD_MS, nowMs);
     } else if (bid.stance().holdsAPlace()) {
       isDismissed = verdict == Verdict.SEEDED;
-      speakAfter(HOLD_MS, spokeAtMs);
+      speakAfter(stance.isLastWord() && verdict != null ? 0 : HOLD_MS, spokeAtMs);
     } else if (verdict == null) {
       speakAfter(scattered(Math.max(patienceMs / 2, pauseMs(nowMs) - SHORTEST_PAUSE_MS)), nowMs);
       patienceMs = Math.min(2 * patienceMs, LONGEST_PATIENCE_MS);

@@ -214,7 +214,7 @@ public final class Candidacy implements Runnable, AutoCloseable {
     }
     try {
       if (own.owesLastWord()) {
-        askAll(own.speak(nowMs()), opened.newLinks(), Clock.after(LAST_WORD_MS), new ArrayList<>());
+        askAll(own.bid(), opened.newLinks(), Clock.after(LAST_WORD_MS), new ArrayList<>());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

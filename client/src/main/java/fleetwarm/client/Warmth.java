@@ -63,8 +63,10 @@ final class Warmth {
       return Census.REVOKED;
     } else if (meters.bootNs == 0) {
       return "downloading the pack";
-    } else if (told.equals(Census.NO_ROOM_TO_SEED) || told.startsWith(Census.CANNOT_SEED)) {
-      return Phrase.of(told); // That is why the build has no entries.
+    } else if (told.equals(Census.NO_ROOM_TO_SEED)) {
+      return isUnseeded() ? told + Census.naming(name) : told;
+    } else if (told.startsWith(Census.CANNOT_SEED)) {
+      return Phrase.of(told); // That is why the build has no entries. A note tells its name.
     }
     return Phrase.of(isUnseeded() ? whileUnseeded() : told.isEmpty() ? byShare : told);
   }

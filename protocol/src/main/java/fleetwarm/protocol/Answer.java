@@ -27,6 +27,7 @@ public sealed interface Answer
         Seating,
         Savings,
         Outlook,
+        Presence,
         NodeStatus {
   void write(ByteWriter out);
 
@@ -51,6 +52,7 @@ public sealed interface Answer
           case Confirmations.KIND -> Confirmations.read(in);
           case Seating.KIND -> Seating.read(in);
           case Savings.KIND -> Savings.read(in);
+          case Presence.KIND -> Presence.read(in);
           case Outlook.KIND -> Outlook.read(in);
           case Advice.KIND -> Advice.read(in);
           default -> throw new MalformedException("no answer is of kind " + kind);

@@ -22,6 +22,7 @@ public record BuildNotes(List<Note> notes) {
 
   private static final int MAX_NAMES = 16;
   private static final int MAX_PROGRAMS = 16;
+  private static final int MAX_ROUNDS = 32;
   private static final int MAX_MILESTONES = 4;
 
   /** Of runs that were started alike, only the latest word and final note count. */
@@ -94,7 +95,8 @@ public record BuildNotes(List<Note> notes) {
       case NAME, FORMER_CODE -> MAX_NAMES;
       case SEEDED -> Integer.MAX_VALUE; // Only their texts tell which are of the latest names.
       case PIN, REVOKED, TICKET, MINORITY, SERVICE, CODE, PROCESSOR, REPAIR, FIRST_STAMP -> 1;
-      case PROGRAM, ROUND -> MAX_PROGRAMS;
+      case PROGRAM -> MAX_PROGRAMS;
+      case ROUND -> MAX_ROUNDS;
       case ORDER -> MAX_MILESTONES;
       case RUN -> MAX_RUN_NOTES;
       case ATTACHED, TWINS_PIN -> MAX_NOTES;
@@ -269,9 +271,9 @@ public record BuildNotes(List<Note> notes) {
         && runs.indexOf(run.note()) == runs.size() - 1;
   }
 
-  /** The number of each cohort's {@link Note.Kind#ROUND}. */
-  public List<Long> rounds() {
-    return notes.stream().filter(note -> note.kind() == Note.Kind.ROUND).map(Note::number).toList();
+  /** See {@link Note.Kind#ROUND}. */
+  public List<Note> rounds() {
+    return notes.stream().filter(note -> note.kind() == Note.Kind.ROUND).toList();
   }
 
   public Repair repair() {

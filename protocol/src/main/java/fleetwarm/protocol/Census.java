@@ -31,10 +31,18 @@ public record Census(Member member, List<Group> groups) implements Answer {
   static final int KIND = 9;
 
   private static final int NAME_CHARS = 48;
+  private static final String NAMED = "; named '";
 
   /** In the state of an instance whose build has no entries, and so has yet to get its name. */
   public static String naming(String name) {
-    return name.isEmpty() ? "" : "; named '" + Phrase.of(name, NAME_CHARS) + "'";
+    return name.isEmpty() ? "" : NAMED + Phrase.of(name, NAME_CHARS) + "'";
+  }
+
+  /** The {@link #naming} in a state, up to a quote in the name; empty if it has none. */
+  public static String namingIn(String state) {
+    int start = state.indexOf(NAMED);
+    int end = start < 0 ? -1 : state.indexOf('\'', start + NAMED.length());
+    return end < 0 ? "" : state.substring(start, end + 1);
   }
 
   /** The state is empty for instances that name none. */

@@ -80,6 +80,7 @@ public final class Incoming {
         || (request instanceof Request.Bid bid && bid.stance() == Stance.WATCHING)
         || (request instanceof Request.Members members
             && members.step() == Request.Members.Move.ASK)
+        || request instanceof Request.AskPresence
         || request instanceof Request.TakeCensus
         || request instanceof Request.ListFollowers
         || request instanceof Request.Status

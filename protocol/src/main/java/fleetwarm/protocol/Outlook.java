@@ -2,6 +2,7 @@ package fleetwarm.protocol;
 
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
+import java.util.List;
 
 /**
  * What one node would do with a build's code, if that were published now.
@@ -11,6 +12,18 @@ import fleetwarm.codec.ByteWriter;
  */
 public record Outlook(Member member, boolean isRevoked, String fullness) implements Answer {
   static final int KIND = 50;
+
+  /**
+   * Why no majority would save the code, or the empty string. A node of an earlier release gives no
+   * outlook, and counts as one with room.
+   */
+  public static String whyNoRoom(List<NodeStatus> heard, List<Outlook> outlooks) {
+    List<Outlook> full = outlooks.stream().filter(each -> !each.fullness.isEmpty()).toList();
+    List<Member> members = full.stream().map(Outlook::member).toList();
+    long roomy =
+        NodeStatus.members(heard, each -> each.ready() && !members.contains(each.member()));
+    return full.isEmpty() || roomy >= members.get(0).majority() ? "" : full.get(0).fullness;
+  }
 
   static Outlook read(ByteReader in) {
     return new Outlook(Member.read(in), Fields.readFlag(in), in.string());

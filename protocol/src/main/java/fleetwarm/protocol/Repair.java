@@ -56,14 +56,11 @@ public record Repair(int generation, Stage stage, long sinceS) {
     return new Repair(generation + (stage == Stage.RESEED_ASKED ? 1 : 0), next, nowS);
   }
 
-  /** This state or the next, once seeders have met a {@link #request}. */
-  public Repair afterSeeding(int request, long nowS) {
-    if (request < request()) {
-      return this;
-    }
+  /** This state or the next, once seeders have met its {@link #request}. */
+  public Repair afterSeeding() {
     return switch (stage) {
-      case SLOW -> then(Stage.RESEEDED, nowS);
-      case RESEED_ASKED -> then(Stage.NONE, nowS);
+      case SLOW -> then(Stage.RESEEDED, sinceS);
+      case RESEED_ASKED -> then(Stage.NONE, sinceS);
       case NONE, RESEEDED, STAYS_SLOW -> this;
     };
   }

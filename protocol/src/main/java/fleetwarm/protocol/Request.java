@@ -38,6 +38,7 @@ public sealed interface Request {
           case StatusPage.KIND -> new StatusPage(Fields.readFlag(in) ? Hash.read(in) : null);
           case Retire.KIND -> Retire.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
+          case AskPresence.KIND -> AskPresence.read(in);
           case AskOutlook.KIND -> new AskOutlook(Hash.read(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
           case ListFollowers.KIND -> new ListFollowers();
@@ -384,6 +385,40 @@ public sealed interface Request {
     @Override
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
+    }
+  }
+
+  /**
+   * Asks for the {@link Presence} of these builds, and of those whose instances tell this name.
+   * With neither, it asks for that of all.
+   */
+  record AskPresence(String name, List<Hash> builds) implements Request {
+    static final int KIND = 17;
+
+    public boolean isForAll() {
+      return name.isEmpty() && builds.isEmpty();
+    }
+
+    public boolean covers(Census.Group group) {
+      return isForAll()
+          || builds.contains(group.fingerprint())
+          || (!name.isEmpty() && group.state().contains(Census.naming(name)));
+    }
+
+    static AskPresence read(ByteReader in) {
+      AskPresence asked = new AskPresence(in.string(), new ArrayList<>());
+      for (int left = in.count(); left > 0; left--) {
+        asked.builds.add(Hash.read(in));
+      }
+      return asked;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(KIND).string(name).unsigned(builds.size());
+      for (Hash build : builds) {
+        build.write(out);
+      }
     }
   }
 

@@ -46,6 +46,7 @@ class DecoderFuzzTest {
             new Request.Bid(BUILD, "mix", -7, Stance.RUNNING, 40),
             new Request.TakeCensus(),
             new Request.ListFollowers(),
+            new Request.AskPresence("pay", List.of(BUILD)),
             new Request.ListConfirmations(BUILD),
             new Request.Retire(Request.Retire.Step.HOLD, BUILD, 7, 3, -5, List.of(), true),
             new Request.Status(),
@@ -97,6 +98,7 @@ class DecoderFuzzTest {
                         new Savings.Figures(true, speed, speed, 1, -2, 3, 4, speed)))),
             new Outlook(member, true, "full"),
             new Answer.Nearest(BUILD, "v1", Traits.parse("heap\t2 GB\n")),
+            new Presence(member, 9, List.of(new Presence.Cohort(BUILD, "apps", 4))),
             new Followers(
                 member,
                 List.of(new Followers.Follower(-7, new Followers.State(BUILD, Census.WARM), 3))),

@@ -15,9 +15,8 @@ class RepairTest {
     Repair asked = stored.then(Stage.RESEED_ASKED, 1);
     assertThat(asked.note().number()).isGreaterThan(stored.note().number());
     assertThat(asked.request()).isGreaterThan(stored.request());
-    assertThat(asked.afterSeeding(stored.request(), 1)).isEqualTo(asked);
 
-    Repair met = asked.afterSeeding(asked.request(), 0);
+    Repair met = asked.afterSeeding();
     assertThat(met.note().number()).isGreaterThan(asked.note().number());
     assertThat(met.stage()).isEqualTo(Stage.NONE);
     assertThat(met.request()).isEqualTo(asked.request());
@@ -26,9 +25,9 @@ class RepairTest {
   @Test
   void buildThatWasStoredAsSlow_isSeededOnce() {
     Repair slow = new Repair(0, Stage.SLOW, 9_000);
-    Repair met = slow.afterSeeding(slow.request(), 1);
+    Repair met = slow.afterSeeding();
     assertThat(slow.request()).isPositive().isEqualTo(met.request());
     assertThat(met.stage()).isEqualTo(Stage.RESEEDED);
-    assertThat(met.afterSeeding(met.request(), 2)).isEqualTo(met);
+    assertThat(met.afterSeeding()).isEqualTo(met);
   }
 }

@@ -31,6 +31,7 @@ import fleetwarm.protocol.Limits;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Outlook;
+import fleetwarm.protocol.Presence;
 import fleetwarm.protocol.Repair;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
@@ -58,6 +59,9 @@ public final class CacheAdmin implements AutoCloseable {
       return problem.endsWith(Bearings.FOREIGN);
     }
   }
+
+  /** Which cohorts the nodes have seen. Those of 160ad050 tell only which builds follow now. */
+  public record Attendees(List<Presence> presences, List<Census> ofEarlierNodes) {}
 
   /** Ends the problem of a node that cannot list {@link #confirmations}. */
   public static final String TOO_OLD =
@@ -251,6 +255,16 @@ public final class CacheAdmin implements AutoCloseable {
     List<Census> censuses = Followers.censuses(lists);
     censuses.addAll(gather(earlier, new Request.TakeCensus(), Census.class, unable -> {}));
     return censuses;
+  }
+
+  /** Asks them likewise which cohorts run. */
+  public Attendees presence(List<Address> asked, Request.AskPresence request)
+      throws InterruptedException {
+    List<Address> earlier = new ArrayList<>();
+    List<Presence> presences = gather(asked, request, Presence.class, earlier::add);
+    List<Census> censuses = gather(earlier, new Request.TakeCensus(), Census.class, unable -> {});
+    censuses.forEach(census -> census.groups().removeIf(group -> !request.covers(group)));
+    return new Attendees(presences, censuses);
   }
 
   /** Asks them likewise what each build saves. */

@@ -12,7 +12,6 @@ import fleetwarm.hotspot.vm.Conformance;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Outlook;
 import fleetwarm.protocol.Run;
@@ -190,19 +189,13 @@ final class Doctor {
     end("Yes: this JVM can seed its build, and later ones then get its code.", SHARES);
   }
 
-  /** A node of an earlier release gives no outlook, and counts as one with room. */
   private static void requireRoom(List<CacheAdmin.NodeAnswer> answers, List<Outlook> outlooks) {
-    List<Outlook> full = outlooks.stream().filter(each -> !each.fullness().isEmpty()).toList();
-    if (full.isEmpty()) {
-      return;
-    }
     List<NodeStatus> heard =
         answers.stream().map(CacheAdmin.NodeAnswer::status).filter(Objects::nonNull).toList();
-    List<Member> fullMembers = full.stream().map(Outlook::member).toList();
-    if (NodeStatus.members(heard, each -> each.ready() && !fullMembers.contains(each.member()))
-        < fullMembers.get(0).majority()) {
+    String why = Outlook.whyNoRoom(heard, outlooks);
+    if (!why.isEmpty()) {
       refuse(
-          "the cache would not save this JVM's code, as " + full.get(0).fullness(),
+          "the cache would not save this JVM's code, as " + why,
           "Retire builds to make room, or raise the nodes' limit");
     }
   }

@@ -3,6 +3,10 @@ package fleetwarm.node.cli;
 import fleetwarm.client.admin.CacheAdmin;
 import fleetwarm.node.cli.Seeding.Outcome;
 import fleetwarm.node.cli.Seeding.Verdict;
+import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Presence;
+import fleetwarm.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +31,10 @@ import picocli.CommandLine.ParameterException;
         "  fleetwarm await --cache a:7400,b:7400,c:7400 --name pay-1.4.2 --run 1187 --timeout 10m")
 final class AwaitCommand extends CacheCommand {
   private static final int POLL_MS = 250;
+  private static final String UNWATCHED =
+      "too few nodes have answered for long enough to tell which builds run; see 'fleetwarm status'";
+
+  private final Watch watch = new Watch();
 
   @Mixin RunOptions run = new RunOptions();
 
@@ -60,9 +68,15 @@ final class AwaitCommand extends CacheCommand {
     long startNs = System.nanoTime();
     try (CacheAdmin admin = cache.connect()) {
       while (true) {
-        boolean isLate = timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNs)) <= 0;
+        Duration lateBy = Duration.ofNanos(System.nanoTime() - startNs).minus(timeout);
         Survey survey = new Survey(admin.status(run.name, /* hurries= */ false));
         Verdict verdict = isAutomatic ? judgeAutomatic(admin, survey) : run.in(survey).verdict();
+        boolean isLate = !lateBy.isNegative();
+        if (isAutomatic && verdict.outcome() == Outcome.SEEDED && !watch.isComplete()) {
+          // The timeout is for the seeding, so a short one must not cut the watch short.
+          isLate &= !watch.hasMajority() || lateBy.toMillis() > 2 * Presence.MEMORY_MS;
+          verdict = new Verdict(Outcome.OPEN, UNWATCHED);
+        }
         if (survey.isServing() && verdict.outcome() == Outcome.SEEDED) {
           command.getOut().println(verdict.words());
           return 0;
@@ -74,14 +88,19 @@ final class AwaitCommand extends CacheCommand {
     }
   }
 
-  /** A build may have got its first code since the survey, and would not be in it even then. */
+  /** Only a survey of all builds has those that lack their name, for a moment or since a retire. */
   private Verdict judgeAutomatic(CacheAdmin admin, Survey survey)
       throws IOException, InterruptedException {
-    List<Fleet> fleets = Fleet.of(admin.census(survey.answering()));
-    Verdict verdict = Progress.verdict(survey, fleets, run.name);
-    return verdict.outcome() == Outcome.SEEDED
-        ? Progress.verdict(new Survey(admin.status()), fleets, run.name)
+    Verdict verdict = look(admin, survey);
+    return verdict.outcome() == Outcome.SEEDED && watch.isComplete()
+        ? look(admin, new Survey(admin.status()))
         : verdict;
+  }
+
+  private Verdict look(CacheAdmin admin, Survey survey) throws IOException, InterruptedException {
+    List<Hash> builds = Progress.named(survey, run.name).stream().map(Build::fingerprint).toList();
+    watch.look(admin, survey, new Request.AskPresence(run.name, builds));
+    return Progress.verdict(survey, watch, run.name);
   }
 
   private static String reason(Survey survey, Verdict verdict) {

@@ -3,99 +3,161 @@ package fleetwarm.node.cli;
 import fleetwarm.node.cli.Seeding.Outcome;
 import fleetwarm.node.cli.Seeding.Verdict;
 import fleetwarm.node.serve.AutoSeeding;
-import fleetwarm.protocol.Census;
+import fleetwarm.node.serve.Cohorts;
+import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Phrase;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Tells how far an automatic seeding is. */
+/**
+ * How far the seeding of one build is. It judges the cohorts that may be running, or all if none
+ * does.
+ */
 final class Progress {
-  private Progress() {}
+  private final Build build;
+  private final Watch watch;
+  private final Cohorts cohorts;
+  private final Set<String> seen;
+  private final Set<String> judged;
+  private final boolean mayRun;
 
-  /**
-   * Judges the builds of that name that instances run, or all of them if none runs. A build gets
-   * its name a moment after its first code, and before that code only its instances tell it.
-   */
-  static Verdict verdict(Survey survey, List<Fleet> fleets, String name) throws IOException {
+  Progress(Build build, Watch watch) {
+    this.build = build;
+    this.watch = watch;
+    cohorts = new Cohorts(build.notes());
+    seen = watch.seenOf(build.fingerprint(), cohorts);
+    Set<String> running = watch.mayRun(build.fingerprint(), cohorts);
+    mayRun = !running.isEmpty();
+    judged = mayRun ? running : cohorts.tags();
+  }
+
+  /** Those that have the name, or had it before a retire, or will have it in a moment. */
+  static List<Build> named(Survey survey, String name) {
     String release = Traits.releaseNamed(name);
-    List<Build> named =
-        survey.builds().stream()
-            .filter(
-                each ->
-                    each.notes().names().contains(name) || each.notes().code().endsWith(release))
-            .toList();
-    NodeStatus.checkOneService(named, name);
-    Map<Hash, Long> seeders = seedersOf(fleets);
-    List<Build> running =
-        named.stream().filter(build -> seeders.containsKey(build.fingerprint())).toList();
-    List<Build> judged = running.isEmpty() ? named : running;
-    if (judged.isEmpty()) {
+    return survey.builds().stream()
+        .filter(
+            build ->
+                build.notes().mentions(name)
+                    || build.notes().code().endsWith(release)
+                    || build.notes().formerReleases().stream().anyMatch(r -> r.endsWith(release)))
+        .toList();
+  }
+
+  /** Judges the builds of a name that may be running, or all if none is seen to. */
+  static Verdict verdict(Survey survey, Watch watch, String name) throws IOException {
+    List<Build> named = new ArrayList<>(named(survey, name));
+    List<Build> stored = named.stream().filter(build -> isKnownAs(name, build)).toList();
+    NodeStatus.checkOneService(stored, name);
+    if (stored.isEmpty()) {
       return new Verdict(
           Outcome.OPEN,
-          "no build named '"
-              + name
-              + "' has code; start instances with --auto-seed and that --name");
+          "no build named '%s' has code; start instances with --auto-seed and that --name"
+              .formatted(name));
     }
-    Outcome outcome =
-        judged.stream().map(Progress::outcomeOf).min(Comparator.naturalOrder()).orElseThrow();
-    for (Fleet fleet : fleets) {
-      if (outcome == Outcome.SEEDED && awaitsCode(fleet, name, judged)) {
-        return new Verdict(
-            Outcome.OPEN,
-            "instances named '%s' run the build %s, which has no code yet"
-                .formatted(name, fleet.fingerprint()));
+    // Before its first code, only its instances tell a build's name.
+    for (Hash told : watch.builds()) {
+      if (named.stream().noneMatch(build -> build.fingerprint().equals(told))) {
+        named.add(new Build(told, 0, 0, 0, 0, 0, BuildNotes.NONE));
       }
     }
+    String owner = Scope.ownerOf(stored.get(0).fingerprint());
+    List<Progress> all =
+        named.stream()
+            .filter(build -> Scope.ownerOf(build.fingerprint()).equals(owner))
+            .map(build -> new Progress(build, watch))
+            .filter(each -> each.isSeen() || stored.contains(each.build))
+            .toList();
+    boolean isAnySeen = all.stream().anyMatch(Progress::isSeen);
+    List<Progress> judged = all.stream().filter(each -> each.mayRun || !isAnySeen).toList();
     return new Verdict(
-        outcome,
-        judged.stream().map(build -> describe(build, seeders)).collect(Collectors.joining("; ")));
+        judged.stream()
+            .map(each -> each.outcome(/* isFinal= */ !isAnySeen))
+            .min(Comparator.naturalOrder())
+            .orElseThrow(),
+        judged.stream().map(Progress::describe).collect(Collectors.joining("; ")));
   }
 
-  private static boolean awaitsCode(Fleet fleet, String name, List<Build> seeded) {
-    return Scope.ownerOf(fleet.fingerprint()).equals(Scope.ownerOf(seeded.get(0).fingerprint()))
-        && seeded.stream().noneMatch(build -> build.fingerprint().equals(fleet.fingerprint()))
-        && fleet.byState().keySet().stream().anyMatch(state -> state.contains(Census.naming(name)));
+  private static boolean isKnownAs(String name, Build build) {
+    return build.entries() > 0 || build.notes().names().contains(name);
   }
 
-  /** How many seeders each running build has. */
-  static Map<Hash, Long> seedersOf(List<Fleet> fleets) {
-    return fleets.stream()
-        .collect(
-            Collectors.toMap(
-                Fleet::fingerprint, fleet -> fleet.byState().getOrDefault(Census.SEEDING, 0L)));
+  boolean isSeen() {
+    return !seen.isEmpty();
   }
 
-  static long percentOf(Build build) {
-    return AutoSeeding.of(build.notes()).hasFinished() ? 100 : build.notes().seededPercent();
+  boolean hasChosenSeeders() {
+    return cohorts.hasChosenSeeders();
   }
 
-  private static Outcome outcomeOf(Build build) {
-    AutoSeeding stage = AutoSeeding.orAhead(build.notes());
-    if (build.notes().revoked() || stage == AutoSeeding.GIVEN_UP) {
-      return Outcome.FAILED;
+  AutoSeeding stage() {
+    AutoSeeding stage = cohorts.stageOf(judged);
+    return stage.hasFinished() && build.entries() == 0 ? AutoSeeding.NONE : stage;
+  }
+
+  /** Seeders of early releases told shares below 100. */
+  long percent() {
+    return stage().hasFinished() ? 100 : build.notes().seededPercent() % 100;
+  }
+
+  /** Whether it is not seeded, but a seeder has been chosen or some cohort has finished. */
+  boolean isPartly() {
+    return !stage().hasFinished()
+        && (hasChosenSeeders()
+            || cohorts.tags().stream().anyMatch(tag -> cohorts.stageOf(tag).hasFinished()));
+  }
+
+  /** What cannot be seeded fails a wait, unless it may yet turn out to have ended. */
+  private Outcome outcome(boolean isFinal) {
+    if (!build.notes().revoked() && stage() != AutoSeeding.GIVEN_UP) {
+      return stage() == AutoSeeding.DONE ? Outcome.SEEDED : Outcome.OPEN;
     }
-    return stage == AutoSeeding.DONE && build.entries() > 0 ? Outcome.SEEDED : Outcome.OPEN;
+    boolean runs =
+        build.notes().revoked() ? isSeen() : cohorts.stageOf(seen) == AutoSeeding.GIVEN_UP;
+    return runs || isFinal ? Outcome.FAILED : Outcome.OPEN;
   }
 
-  static String describe(Build build, Map<Hash, Long> seeders) {
-    String atWork = " (seeders: " + seeders.getOrDefault(build.fingerprint(), 0L) + ")";
-    String stage =
-        switch (AutoSeeding.orAhead(build.notes())) {
-          case GIVEN_UP -> "has lost too many seeders, so retire it to try again";
-          case SEEDING -> "is being seeded" + atWork;
-          case RESEEDING -> "is being seeded again" + atWork;
+  String describe() {
+    String words =
+        switch (stage()) {
+          case GIVEN_UP ->
+              "has lost too many seeders, so mend the cause and run 'fleetwarm reseed'";
+          case SEEDING -> "is being seeded";
+          case RESEEDING -> "is being seeded again";
           case DONE -> "is seeded";
-          case NONE -> "has had no seeder that the nodes chose";
+          case NONE -> "has had no seeder that finished or that the nodes chose";
         };
-    return "%s %s: %d entries are saved"
-        .formatted(
-            Survey.title(build), build.notes().revoked() ? "is revoked" : stage, build.entries());
+    if (build.notes().revoked()) {
+      words = "is revoked";
+    } else if (build.entries() == 0) {
+      words = "has no code yet";
+    } else if (stage() != AutoSeeding.DONE) {
+      words += whichCohorts();
+    }
+    return "%s %s: %d entries are saved".formatted(Survey.title(build), words, build.entries());
+  }
+
+  private String whichCohorts() {
+    List<String> behind = judged.stream().filter(tag -> cohorts.stageOf(tag) == stage()).toList();
+    String names =
+        behind.stream()
+            .map(tag -> watch.nameOf(build.fingerprint(), tag))
+            .filter(cohort -> !cohort.isEmpty())
+            .sorted()
+            .collect(Collectors.joining("', '"));
+    if (!names.isEmpty()) {
+      return " (in the cohort '" + Phrase.of(names) + "')";
+    }
+    return behind.stream().anyMatch(seen::contains) || watch.knowsWhatHasEnded()
+        ? ""
+        : " (in a cohort that may still run, as a node is missing or has only just come back)";
   }
 }

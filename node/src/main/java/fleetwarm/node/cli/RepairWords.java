@@ -14,7 +14,7 @@ final class RepairWords {
         switch (repair.stage()) {
           case NONE -> "";
           case SLOW -> "Found slow at %s. Its next starts seed it again.";
-          case RESEEDED -> "Was slow, and seeded again by %s.";
+          case RESEEDED -> "Was slow at about %s, and has been seeded again.";
           case STAYS_SLOW -> "Found slow again at %s.";
           case RESEED_ASKED -> "Its next starts seed it again, as was asked at %s.";
         };

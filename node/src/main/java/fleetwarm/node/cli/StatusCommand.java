@@ -13,6 +13,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.NodeStatus.Build;
 import fleetwarm.protocol.Note;
+import fleetwarm.protocol.Request;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = {
       "Show the nodes of a cache, the builds that they hold, and how many instances are warm.",
-      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is 100%% once a seeder has finished, and 'partly' while chosen ones work. The exit status is 1 "
+      "LAG is how long ago a node last had all that its reachable peers had. SEEDED is 100%% once a seeder has finished in each cohort that runs, and 'partly' before that. The exit status is 1 "
           + "unless a node is ready and in touch with a majority."
     },
     footerHeading = "%nExample:%n",
@@ -49,6 +50,8 @@ final class StatusCommand extends CacheCommand {
   @Option(names = "--json", description = "Print one JSON object in place of tables.")
   boolean json;
 
+  private final Watch watch = new Watch();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Survey survey;
@@ -56,6 +59,7 @@ final class StatusCommand extends CacheCommand {
     try (CacheAdmin admin = cache.connect()) {
       survey = new Survey(Survey.ask(admin, wanted, /* hurries= */ false));
       fleets = Fleet.of(admin.census(survey.answering()));
+      watch.look(admin, survey, new Request.AskPresence("", List.of()));
     }
     List<Build> builds =
         wanted == null || !survey.isServing() ? survey.builds() : survey.matching(wanted);
@@ -74,7 +78,7 @@ final class StatusCommand extends CacheCommand {
       printBuilds(builds, out);
       printFleets(fleets, shown, out);
       printReleases(fleets, shown, out);
-      printSeedings(builds, fleets, out);
+      printSeedings(builds, out);
       survey.warnings().forEach(warning -> out.println("Warning: " + warning + "."));
     }
     out.flush();
@@ -112,7 +116,7 @@ final class StatusCommand extends CacheCommand {
     }
   }
 
-  private static void printBuilds(List<Build> all, PrintWriter out) {
+  private void printBuilds(List<Build> all, PrintWriter out) {
     List<Build> builds = all.stream().filter(build -> build.bytes() > 0).toList();
     out.println();
     if (builds.isEmpty()) {
@@ -160,9 +164,10 @@ final class StatusCommand extends CacheCommand {
     return longest == 0 ? "%.0s" : "%-" + Math.max(longest, title.length()) + "s  ";
   }
 
-  private static String seededOf(Build build) {
-    long percent = Progress.percentOf(build);
-    if (percent < 100 && AutoSeeding.of(build.notes()).isOpen()) {
+  private String seededOf(Build build) {
+    Progress progress = new Progress(build, watch);
+    long percent = progress.percent();
+    if (progress.isPartly()) {
       return "partly";
     }
     return percent == 0 && build.notes().names().isEmpty() ? "-" : percent + "%";
@@ -217,13 +222,11 @@ final class StatusCommand extends CacheCommand {
     }
   }
 
-  /** A seeder that is done still counts as seeding, as it goes on publishing. */
-  private static void printSeedings(List<Build> builds, List<Fleet> fleets, PrintWriter out) {
-    Map<Hash, Long> seeders = Progress.seedersOf(fleets);
+  private void printSeedings(List<Build> builds, PrintWriter out) {
     for (Build build : builds) {
-      if (AutoSeeding.of(build.notes()) != AutoSeeding.NONE
-          && seeders.containsKey(build.fingerprint())) {
-        out.println(Progress.describe(build, seeders));
+      Progress progress = new Progress(build, watch);
+      if (progress.isSeen() && (progress.hasChosenSeeders() || progress.isPartly())) {
+        out.println(progress.describe());
       }
       RepairWords.of(build.notes().repair())
           .ifPresent(words -> out.println(Survey.title(build) + ": " + words));
@@ -239,7 +242,7 @@ final class StatusCommand extends CacheCommand {
     return json;
   }
 
-  private static JsonObject toJson(Survey survey, List<Build> builds, List<Fleet> fleets) {
+  private JsonObject toJson(Survey survey, List<Build> builds, List<Fleet> fleets) {
     JsonObject json = new JsonObject();
     json.addProperty("serving", survey.isServing());
     JsonArray nodes = new JsonArray();
@@ -253,7 +256,7 @@ final class StatusCommand extends CacheCommand {
     return json;
   }
 
-  private static JsonObject toJson(NodeAnswer answer) {
+  private JsonObject toJson(NodeAnswer answer) {
     NodeStatus status = answer.status();
     JsonObject json = new JsonObject();
     json.addProperty("address", answer.address().toString());
@@ -281,7 +284,7 @@ final class StatusCommand extends CacheCommand {
     return json;
   }
 
-  private static JsonArray toJson(List<Build> builds) {
+  private JsonArray toJson(List<Build> builds) {
     JsonArray array = new JsonArray();
     for (Build build : builds) {
       JsonObject json = new JsonObject();
@@ -295,8 +298,10 @@ final class StatusCommand extends CacheCommand {
       json.add(
           "attached_to",
           GSON.toJsonTree(build.notes().attachedTo().stream().map(Hash::toString).toList()));
-      json.addProperty("seeded_percent", Progress.percentOf(build));
-      json.addProperty("auto_seeding", AutoSeeding.of(build.notes()).label());
+      Progress progress = new Progress(build, watch);
+      AutoSeeding stage = progress.hasChosenSeeders() ? progress.stage() : AutoSeeding.NONE;
+      json.addProperty("seeded_percent", progress.percent());
+      json.addProperty("auto_seeding", stage.label());
       json.addProperty("release", Release.of(build).id());
       json.addProperty("pinned", build.notes().pinned());
       json.addProperty("revoked", build.notes().revoked());

@@ -3,6 +3,7 @@ package fleetwarm.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import fleetwarm.node.serve.AutoSeeding;
+import fleetwarm.node.serve.Cohorts;
 import fleetwarm.node.serve.Fullness;
 import fleetwarm.node.serve.Gauges;
 import fleetwarm.node.serve.Steps;
@@ -159,13 +160,14 @@ final class Metrics {
     open.clear();
     for (NodeStatus.Build build : builds) {
       String digits = build.fingerprint().toString().substring(0, 16);
-      AutoSeeding stage = AutoSeeding.of(build.notes());
+      Cohorts cohorts = new Cohorts(build.notes());
+      AutoSeeding stage = cohorts.stageOf(cohorts.tags());
       for (String name : build.notes().names()) {
         seeded
             .labelValues(digits, name)
-            .set(stage.hasFinished() ? 1 : build.notes().seededPercent(name) / 100.0);
+            .set(stage.hasFinished() ? 1 : build.notes().seededPercent(name) % 100 / 100.0);
       }
-      if (stage.isOpen()) {
+      if (stage.isOpen() && cohorts.hasChosenSeeders()) {
         open.labelValues(digits, build.notes().name(), stage.label()).set((double) build.entries());
       }
     }

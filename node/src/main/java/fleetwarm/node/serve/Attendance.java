@@ -8,30 +8,54 @@ import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Followers;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Heartbeat;
+import fleetwarm.protocol.Presence;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Scope;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * The state that each follower's last poll named. It is kept with the follower's connection, so the
- * limit on connections bounds it, and an instance that ends or moves is gone at once. Any thread
- * may call it.
+ * limit on connections bounds it, and an instance that ends or moves is gone at once. Its cohort is
+ * remembered for a while. Any thread may call it.
  */
 final class Attendance {
   /** A follower that has not asked for so long is frozen, or its machine is gone. */
   private static final long SILENT_MS = Heartbeat.LONGEST_WAIT_MS + 1_000;
+
+  /** A reader can make up any number of builds and cohorts. */
+  private static final int MOST_REMEMBERED = 16_384;
 
   private static final String READING_SEEDER = "a seeder with a reader's key";
 
   private record Sighting(
       Followers.State state, long caller, String cohort, String service, long atMs) {}
 
-  /** By build, and then by connection. */
-  private final Map<Hash, Map<Object, Sighting>> sightings = new ConcurrentHashMap<>();
+  /** The followers of one build and cohort. */
+  private static final class Group {
+    final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
+    volatile long seenAtMs;
+    String naming = "";
+    long namedAtMs;
+
+    long agoMs(long nowMs) {
+      return byConnection.isEmpty() ? Math.max(0, nowMs - seenAtMs) : 0;
+    }
+  }
+
+  /** By build, and then by cohort. A build's groups come and go only in its {@code compute}. */
+  private final Map<Hash, Map<String, Group>> groups = new ConcurrentHashMap<>();
+
+  /** By the {@link Census#naming} that their followers have told while they had no code. */
+  private final Map<String, Map<Group, Hash>> named = new ConcurrentHashMap<>();
 
   void note(Request.Follow follow, Reply reply, long nowMs) {
     String state =
@@ -43,45 +67,127 @@ final class Attendance {
             follow.cohort(),
             reply.scope().service(),
             nowMs);
-    sightings.compute(
+    String naming = Census.namingIn(state);
+    see(
         follow.fingerprint(),
-        (build, known) -> {
-          Map<Object, Sighting> its = known != null ? known : new ConcurrentHashMap<>();
-          reply.listIn(its, sighting);
+        follow.cohort(),
+        nowMs,
+        group -> {
+          reply.listIn(group.byConnection, sighting);
+          group.namedAtMs = naming.isEmpty() ? group.namedAtMs : nowMs;
+          if (!naming.isEmpty() || nowMs - group.namedAtMs > SILENT_MS) {
+            name(group, follow.fingerprint(), naming);
+          }
+        });
+  }
+
+  /** A seeder speaks to every node, and also in the moments when it does not follow. */
+  void note(Request.Bid bid, long nowMs) {
+    see(bid.fingerprint(), bid.cohort(), nowMs, group -> {});
+  }
+
+  private void see(Hash build, String cohort, long nowMs, Consumer<Group> then) {
+    groups.compute(
+        build,
+        (same, known) -> {
+          Map<String, Group> its = known != null ? known : new ConcurrentHashMap<>();
+          Group group = its.computeIfAbsent(cohort, first -> new Group());
+          group.seenAtMs = nowMs;
+          then.accept(group);
           return its;
         });
   }
 
-  /** Those that have had followers since the last call. */
-  List<Hash> takeBuilds() {
-    List<Hash> builds = List.copyOf(sightings.keySet());
-    builds.forEach(
-        build -> sightings.computeIfPresent(build, (same, its) -> its.isEmpty() ? null : its));
+  private void name(Group group, Hash build, String naming) {
+    if (naming.equals(group.naming)) {
+      return;
+    }
+    named.computeIfPresent(
+        group.naming, (same, all) -> all.remove(group) != null && all.isEmpty() ? null : all);
+    group.naming = naming;
+    if (!naming.isEmpty()) {
+      named.compute(
+          naming,
+          (same, known) -> {
+            Map<Group, Hash> all = known != null ? known : new ConcurrentHashMap<>();
+            all.put(group, build);
+            return all;
+          });
+    }
+  }
+
+  /** Forgets the cohorts that have left, and gives the builds that are known. */
+  List<Hash> takeBuilds(long nowMs) {
+    List<Hash> builds = List.copyOf(groups.keySet());
+    AtomicInteger remembered = new AtomicInteger();
+    for (Hash build : builds) {
+      groups.computeIfPresent(
+          build,
+          (same, its) -> {
+            its.values().removeIf(group -> forgets(group, build, remembered, nowMs));
+            return its.isEmpty() ? null : its;
+          });
+    }
     return builds;
+  }
+
+  private boolean forgets(Group group, Hash build, AtomicInteger remembered, long nowMs) {
+    if (!group.byConnection.isEmpty()) {
+      group.seenAtMs = nowMs;
+      return false;
+    } else if (group.agoMs(nowMs) < Presence.MEMORY_MS
+        && remembered.incrementAndGet() <= MOST_REMEMBERED) {
+      return false;
+    }
+    name(group, build, "");
+    return true;
+  }
+
+  /** It costs what it lists, however many follow. */
+  List<Presence.Cohort> cohorts(Request.AskPresence asked, Scope scope, long nowMs) {
+    Set<Hash> builds = new HashSet<>(asked.isForAll() ? groups.keySet() : asked.builds());
+    String naming = Census.namingIn(Census.naming(asked.name()));
+    builds.addAll(named.getOrDefault(naming, Map.of()).values());
+    builds.removeIf(build -> !scope.admits(build));
+    List<Presence.Cohort> cohorts = new ArrayList<>();
+    for (Hash build : builds) {
+      groups
+          .getOrDefault(build, Map.of())
+          .forEach(
+              (cohort, its) -> cohorts.add(new Presence.Cohort(build, cohort, its.agoMs(nowMs))));
+    }
+    return cohorts;
   }
 
   /** That of some follower of the build, if it has one. */
   Optional<String> cohortAt(Hash build, long nowMs) {
-    return present(sightings.getOrDefault(build, Map.of()), nowMs).findAny().map(Sighting::cohort);
+    return groups.getOrDefault(build, Map.of()).values().stream()
+        .map(group -> present(group, nowMs).findAny())
+        .flatMap(Optional::stream)
+        .findAny()
+        .map(Sighting::cohort);
   }
 
-  private static Stream<Sighting> present(Map<Object, Sighting> ofBuild, long nowMs) {
-    return ofBuild.values().stream().filter(sighting -> nowMs - sighting.atMs() < SILENT_MS);
+  private static Stream<Sighting> present(Group group, long nowMs) {
+    return group.byConnection.values().stream()
+        .filter(sighting -> nowMs - sighting.atMs() < SILENT_MS);
   }
 
   /** The service of each followed build, as far as its followers' keys tell. */
   Map<Hash, String> services() {
-    return sightings.values().stream()
+    return groups.values().stream()
         .flatMap(its -> its.values().stream())
+        .flatMap(group -> group.byConnection.values().stream())
         .filter(each -> !each.service().isEmpty())
         .collect(toMap(each -> each.state().fingerprint(), Sighting::service, (one, same) -> one));
   }
 
   /** A proxy may send one follower's polls over many connections. */
   List<Followers.Follower> followers(Scope scope, long nowMs) {
-    return sightings.entrySet().stream()
+    return groups.entrySet().stream()
         .filter(each -> scope.admits(each.getKey()))
-        .flatMap(each -> present(each.getValue(), nowMs))
+        .flatMap(each -> each.getValue().values().stream())
+        .flatMap(group -> present(group, nowMs))
         .collect(toMap(Sighting::caller, each -> each, maxBy(comparingLong(Sighting::atMs))))
         .values()
         .stream()

@@ -82,6 +82,9 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
       dateByName(notes, firstNamedAtS);
     }
     BuildNotes kept = new BuildNotes(notes);
+    if (kept.repair().request() > 0) {
+      kept = kept.and(new BuildNotes(List.of(new Cohorts(kept).repair().note())));
+    }
     long bytes =
         kept.notes().stream()
             .mapToLong(note -> NOTE_BYTES + (long) note.text().getBytes(UTF_8).length)

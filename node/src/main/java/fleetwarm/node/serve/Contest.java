@@ -22,6 +22,10 @@ record Contest(BuildId build, String cohort) {
 
   /** Of the {@link Stamps} that hold its {@link Round}. A cohort may fill a label by itself. */
   String topic() {
+    return topicOf(cohort);
+  }
+
+  static String topicOf(String cohort) {
     return TOPIC + Hash.of(cohort.getBytes(UTF_8));
   }
 
@@ -31,16 +35,10 @@ record Contest(BuildId build, String cohort) {
 
   /** A seeder with {@code --seed} makes no bid, but its final note ends the first round. */
   Round noted(BuildNotes notes) {
-    return hasFinalNote(notes, cohort) ? Round.done(1, 0) : Round.NONE;
+    return hasFinalNote(notes, cohort) ? Round.SEEDED_AHEAD : Round.NONE;
   }
 
-  /** Whether it has such seeders, and each of their cohorts has a final note. */
-  static boolean isSeededAhead(BuildNotes notes) {
-    List<String> cohorts = seedersRuns(notes).map(Run::cohort).distinct().toList();
-    return !cohorts.isEmpty() && cohorts.stream().allMatch(each -> hasFinalNote(notes, each));
-  }
-
-  private static boolean hasFinalNote(BuildNotes notes, String cohort) {
+  static boolean hasFinalNote(BuildNotes notes, String cohort) {
     return runs(notes, cohort).stream()
         .anyMatch(run -> run.state() == Run.State.SEEDED && run.program().isEmpty());
   }
@@ -60,7 +58,7 @@ record Contest(BuildId build, String cohort) {
         .toList();
   }
 
-  private static Stream<Run> seedersRuns(BuildNotes notes) {
+  static Stream<Run> seedersRuns(BuildNotes notes) {
     return notes.notes().stream()
         .map(Run::of)
         .filter(Objects::nonNull)

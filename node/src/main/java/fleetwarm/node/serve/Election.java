@@ -191,12 +191,15 @@ final class Election {
   }
 
   private void count(int round, long nowMs) {
+    if (Round.requestOf(round) > Round.requestOf(rounds)) {
+      losses = new Losses(); // The operator may have mended their cause.
+    }
     rounds = round;
     reseedsAtMs = round > 1 ? nowMs + pauseMs(2 * (round - 2)) : Long.MIN_VALUE;
   }
 
   private void leave(Bid bid, long nowMs) {
-    if (bid.stance() == Stance.DONE) {
+    if (bid.stance() == Stance.DONE && mayEndTheRound(bid.id())) {
       // What a seeder could not share, no later one will.
       finish((int) Math.min(bid.lacking() * 3L / 2, Casting.NO_REPORTS));
     } else {
@@ -207,6 +210,13 @@ final class Election {
       }
     }
     dismiss(bid.id());
+  }
+
+  /**
+   * A seeder repeats its last word while a node is down, and the next round may begin meanwhile.
+   */
+  private boolean mayEndTheRound(long id) {
+    return rounds <= 1 || places.containsKey(id) || losses.suspects(id);
   }
 
   private void finish(int nextBar) {
@@ -251,7 +261,7 @@ final class Election {
 
   private boolean callsForARound(long nowMs) {
     boolean isLacking = reports == REPORTS && nowMs >= reseedsAtMs;
-    return (isLacking || rounds < wantedRound) && !isBusy() && losses.allowAnother(nowMs);
+    return ((isLacking && losses.allowAnother(nowMs)) || rounds < wantedRound) && !isBusy();
   }
 
   /** A seeder that gets no traffic may be a spare, so it gets one other beside it. */

@@ -6,6 +6,7 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.BuildNotes;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.NodeStatus;
+import fleetwarm.protocol.Presence;
 import fleetwarm.protocol.Request.Bid;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Stance;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each bid to the {@link Election} of its build and cohort. Any thread may call it. */
@@ -29,22 +31,19 @@ final class Elections {
   private final Revocations revocations;
   private final Readings readings;
   private final BuildRecords records;
-  private final Repairs repairs;
 
   /** The one that was used last comes last. */
   private final Map<Contest, Election> elections = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Those whose round the store has refused. Their seeders may have said their last word. */
+  private final Map<Contest, Scope> unstored = new ConcurrentHashMap<>();
 
   private volatile boolean isUnused = true;
   private volatile long beatAtMs;
   private volatile long listensUntilMs = Long.MIN_VALUE;
 
   Elections(
-      ServingContext context,
-      Revocations revocations,
-      Readings readings,
-      BuildRecords records,
-      Repairs repairs) {
-    this.repairs = repairs;
+      ServingContext context, Revocations revocations, Readings readings, BuildRecords records) {
     this.records = records;
     this.readings = readings;
     this.context = context;
@@ -60,6 +59,23 @@ final class Elections {
       listensUntilMs = isUnused ? Long.MIN_VALUE : nowMs + LISTEN_MS;
     }
     beatAtMs = nowMs;
+  }
+
+  /** See {@link Presence#steadyMs}. */
+  long steadyMs() {
+    long nowMs = context.nowMs();
+    long sinceMs = Math.max(listensUntilMs, nowMs - Presence.MEMORY_MS + LISTEN_MS) - LISTEN_MS;
+    return nowMs - beatAtMs > LONGEST_BEAT_MS ? 0 : Math.max(0, nowMs - sinceMs);
+  }
+
+  /** Call it every second. */
+  void storeAgain() {
+    for (Contest contest : List.copyOf(unstored.keySet())) {
+      Scope scope = unstored.remove(contest);
+      if (scope != null) {
+        store(contest.build().fingerprint(), contest.cohort(), scope);
+      }
+    }
   }
 
   void hear(Bid bid, Reply reply) {
@@ -86,7 +102,7 @@ final class Elections {
               // On the small side of a partition, a seeder could save nothing.
               if (replica.standing().isReady()) {
                 int rank = rank(bid, replica.place(), inTouch(replica));
-                readings.answer(reply, () -> answer(bid, rank));
+                readings.answer(reply, () -> answer(bid, rank, reply));
               } else {
                 reply.answer(replica.standing().refusal());
               }
@@ -112,7 +128,7 @@ final class Elections {
     return rank;
   }
 
-  private Answer answer(Bid bid, int rank) {
+  private Answer answer(Bid bid, int rank, Reply reply) {
     // Nobody would take the code, and every instance seems to lack it.
     if (revocations.has(bid.fingerprint())) {
       return new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS);
@@ -120,6 +136,9 @@ final class Elections {
     Holding build = context.shelf().build(bid.fingerprint());
     Contest contest = new Contest(build.id(), bid.cohort());
     BuildNotes told = records.of(build).notes();
+    if (!reply.isReader() && new Cohorts(told).overlooks(bid.cohort())) {
+      context.replica().forClient(replica -> stamp(contest, Round.NONE, reply.scope(), replica));
+    }
     Round stamped = contest.stamped(context.shelf());
     Round noted = contest.noted(told);
     Election election = electionOf(contest);
@@ -130,7 +149,6 @@ final class Elections {
         election.learn(noted, context.nowMs());
       }
       election.reseed(told.repair().request());
-      tellRepairs(contest, election.round());
       Answer answer =
           election.hear(
               bid,
@@ -141,7 +159,7 @@ final class Elections {
         context
             .log()
             .warn(
-                "{} seeders of {} have died unfinished, so no more will be replaced; retire that build to try again",
+                "{} seeders of {} have died unfinished, so no more will be replaced; run 'fleetwarm reseed' to try again",
                 Losses.MOST_DEATHS,
                 bid.fingerprint());
       }
@@ -179,17 +197,21 @@ final class Elections {
       round = election.round();
     }
     if (round.number() > stamped.number()) {
-      tellRepairs(contest, round);
-      // If that is refused, the seeder's next word brings another try.
-      Stamps.alone(contest.build(), scope, contest.topic(), round.number())
-          .ifPresent(publish -> replica.publish(publish, answer -> {}));
+      stamp(contest, round, scope, replica);
     }
   }
 
-  private void tellRepairs(Contest contest, Round round) {
-    if (round.isDone() && round.request() > 0) {
-      repairs.seeded(contest.build(), round.request());
-    }
+  private void stamp(Contest contest, Round round, Scope scope, Replica replica) {
+    Stamps.alone(contest.build(), scope, contest.topic(), round.number())
+        .ifPresent(
+            publish ->
+                replica.publish(
+                    publish,
+                    answer -> {
+                      if (answer instanceof Answer.Refused && unstored.size() < MOST) {
+                        unstored.put(contest, scope);
+                      }
+                    }));
   }
 
   private synchronized @Nullable Election knownElection(Contest contest) {

@@ -29,6 +29,10 @@ final class Losses {
     }
   }
 
+  boolean suspects(long id) {
+    return suspected.containsKey(id);
+  }
+
   void takeBack(long id) {
     suspected.remove(id);
   }

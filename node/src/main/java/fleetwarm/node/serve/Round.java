@@ -14,6 +14,9 @@ import fleetwarm.protocol.Repair;
 record Round(int count, boolean isDone, int bar, int losses, int deaths) {
   static final Round NONE = open(0, 0, 0);
 
+  /** What the final note of a seeder with {@code --seed} stands for. */
+  static final Round SEEDED_AHEAD = done(1, 0);
+
   private static final int REQUEST_SHIFT = Integer.SIZE - 2 - Repair.REQUEST_BITS;
   private static final int LOSS_BITS = 16;
   private static final int MOST_LOSSES = Short.MAX_VALUE;
@@ -33,6 +36,10 @@ record Round(int count, boolean isDone, int bar, int losses, int deaths) {
 
   /** The latest request that this round or an earlier one is for. */
   int request() {
+    return requestOf(count);
+  }
+
+  static int requestOf(int count) {
     return count >> REQUEST_SHIFT;
   }
 
@@ -42,6 +49,10 @@ record Round(int count, boolean isDone, int bar, int losses, int deaths) {
     return stage % 2 == 1
         ? done(stage / 2, rest)
         : open(stage / 2, rest & MOST_LOSSES, rest >>> LOSS_BITS);
+  }
+
+  Round orLater(Round other) {
+    return other.number() > number() ? other : this;
   }
 
   long number() {

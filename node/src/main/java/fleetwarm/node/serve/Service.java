@@ -25,6 +25,7 @@ import fleetwarm.protocol.NodeStatus;
 import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Onlooker;
 import fleetwarm.protocol.Outlook;
+import fleetwarm.protocol.Presence;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Roster;
@@ -119,8 +120,7 @@ public final class Service {
         new Statuses(
             context, records, holdings, usage, attendance, revocations, channels::followers);
     pins = new Pins(context, records, readings);
-    elections =
-        new Elections(context, revocations, readings, records, new Repairs(context, wallClock));
+    elections = new Elections(context, revocations, readings, records);
     forebears = new Forebears(context.shelf(), records, revocations);
     stocker = new PackStocker(context, usage, revocations, channels.tallies);
     warmUp = new WarmUp(context, usage, channels);
@@ -137,7 +137,8 @@ public final class Service {
       warmUp.advance();
     }
     if (++beats % BEATS_PER_SECOND == 0) {
-      attendance.takeBuilds().forEach(statuses::noteUse);
+      attendance.takeBuilds(context.nowMs()).forEach(statuses::noteUse);
+      elections.storeAgain();
       usage.save();
       confirmations.forgetOld(context.nowMs());
       measurements.forgetOld(context.nowMs());
@@ -183,6 +184,8 @@ public final class Service {
         statuses.answer(member -> new Followers(member, followersFor(reply)), reply);
       } else if (request instanceof Request.ListConfirmations asked) {
         statuses.answer(member -> countConfirmations(asked.fingerprint(), member), reply);
+      } else if (request instanceof Request.AskPresence asked) {
+        statuses.answer(member -> presence(asked, reply.scope(), member), reply);
       } else if (request instanceof Request.AskOutlook asked) {
         statuses.answer(member -> outlook(asked, member), reply);
       } else if (request instanceof Request.Measure measure) {
@@ -211,6 +214,11 @@ public final class Service {
     confirmations.count(build, context.nowMs());
     return new Confirmations(
         member, revocations.has(build), confirmations.of(build, context.nowMs()));
+  }
+
+  private Presence presence(Request.AskPresence asked, Scope scope, Member member) {
+    return new Presence(
+        member, elections.steadyMs(), attendance.cohorts(asked, scope, context.nowMs()));
   }
 
   private Outlook outlook(Request.AskOutlook asked, Member member) {
@@ -280,6 +288,8 @@ public final class Service {
     } else if (request instanceof Request.FetchRoutine fetch
         && !Onlooker.isMarked(fetch.cohort())) {
       usage.touch(fetch.fingerprint(), fetch.cohort());
+    } else if (request instanceof Request.Bid bid) {
+      attendance.note(bid, context.nowMs());
     }
   }
 

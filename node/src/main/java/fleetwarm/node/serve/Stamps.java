@@ -43,16 +43,13 @@ final class Stamps {
 
   /** What a status tells of a build's stamps. */
   static List<Note> notesOf(List<Listing> stamps) {
-    List<Note> notes = new ArrayList<>();
+    List<Note> notes = new ArrayList<>(Cohorts.notesOf(stamps));
     for (Listing stamp : stamps) {
       if (isOfAMilestone(stamp)) {
         notes.add(new Note(Note.Kind.ORDER, stamp.cohort(), stamp.hotness()));
         if (stamp.cohort().equals(Milestone.SAVED.name())) {
           notes.add(BuildNotes.ofFirstCode(stamp.hotness()));
         }
-      } else if (stamp.cohort().startsWith(Contest.TOPIC)) {
-        notes.add(
-            new Note(Note.Kind.ROUND, "%x".formatted(stamp.cohort().hashCode()), stamp.hotness()));
       }
     }
     return notes;

@@ -309,6 +309,67 @@ class ElectionTest {
   }
 
   @Test
+  void reseed_afterSeedersKeptDying_hasStartsChosenAgain() {
+    for (int minutes : List.of(5, 600)) {
+      SimElection sim = new SimElection(1);
+      sim.writesStamps = true;
+      sim.start(100, true);
+      while (sim.nowMs < minutes * MINUTE_MS) {
+        sim.run(5_000);
+        sim.hasCode = true;
+        sim.seeders().forEach(seeder -> seeder.isCutOff = true);
+      }
+      sim.instances.forEach(instance -> instance.isCutOff = true);
+      sim.run(Stance.LEASE_MS);
+      sim.request = 2;
+      List<Instance> again = later(sim, 20);
+      assertThat(again).hasSize(1);
+      tell(sim, again, Stance.QUIT, Bid.GAVE_UP);
+      tell(sim, later(sim, 20), Stance.DONE, 0);
+      assertThat(sim.isSeeded()).isTrue();
+    }
+  }
+
+  @Test
+  void lastWord_repeatedForANodeThatIsAway_endsNoLaterRound() {
+    forEachSeed(
+        sim -> {
+          sim.writesStamps = true;
+          List<Instance> first = later(sim, 1);
+          int away = sim.node(SimElection.NODES - 1);
+          sim.delayMs = node -> node == away ? LOST : 1;
+          tell(sim, first, Stance.DONE, 0);
+          sim.request = 2;
+          assertThat(later(sim, 5)).hasSize(1);
+          sim.restart(away);
+          sim.run(Elections.LISTEN_MS);
+          sim.delayMs = node -> 1;
+          sim.run(MINUTE_MS);
+          assertThat(sim.isSeeded()).isFalse();
+        });
+  }
+
+  @Test
+  void lastWord_saidWhileAllNodesAreDown_endsItsRoundOnceTheyAreBack() {
+    forEachSeed(
+        sim -> {
+          sim.writesStamps = true;
+          for (int request : List.of(0, 2)) {
+            sim.request = request;
+            List<Instance> seeder = later(sim, 1);
+            tell(sim, seeder, Stance.SEEDING, 0);
+            sim.delayMs = node -> LOST;
+            tell(sim, seeder, Stance.DONE, 0);
+            sim.run(5 * MINUTE_MS);
+            IntStream.range(0, SimElection.NODES).forEach(sim::restart);
+            sim.delayMs = node -> 1;
+            sim.run(MINUTE_MS);
+            assertThat(sim.isSeeded()).isTrue();
+          }
+        });
+  }
+
+  @Test
   void seeder_diesAfterEachNodeWasCutOffManyTimes_isReplacedAtOnce() {
     forEachSeed(
         sim -> {

@@ -181,6 +181,13 @@ final class SimElection {
     listensUntilMs[node] = nowMs + Elections.LISTEN_MS;
   }
 
+  /** Whether some node has stored that the latest request has been met. */
+  boolean isSeeded() {
+    return Arrays.stream(stamps)
+        .mapToObj(Round::of)
+        .anyMatch(round -> round.isDone() && round.request() >= request);
+  }
+
   /** The node of this rank, while all are in touch. */
   int node(int rank) {
     return Math.floorMod(Math.floorMod(build.prefix(), NODES) + rank, NODES);
