@@ -6,7 +6,7 @@
 
 **Cause.** The member told its peers of a vote, and of a hold's end, only once that was durable. So it showed a hold for as long as its disk hung.
 
-**Fix.** A vote that no peer can have heard of lapses as its hold would, after 5 s, and the member says so at once. If the vote reaches the disk after all, it is one of a failed attempt, as an old disk's would be. A member that does not answer at all is [still waited for](open-retire-keeps-its-build-from-saving.md).
+**Fix.** A vote that no peer can have heard of lapses as its hold would, after 5 s, and the member says so at once. If the vote reaches the disk after all, it is one of a failed attempt, as an old disk's would be. A member that does not answer at all was [still waited for](open-retire-keeps-its-build-from-saving.md).
 
 **Test.** `VotesTest`, the control of `faults/cluster/open-retire-keeps-its-build-from-saving`, and `SimulationTest`, in which 2,000 schedules with such hangs broke no promise.
 

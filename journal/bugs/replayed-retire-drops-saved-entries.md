@@ -8,6 +8,6 @@
 
 **Fix.** Each step of [the members' vote](failed-retire-drops-later-saves.md) names the cluster, and a vote needs the token that the node drew for a hold that still lasts. Nodes refuse the earlier request.
 
-**Cost.** Earlier releases' tools cannot retire. A recorded hold of a failed retire can keep a build from saving for 5 s, once after each start of a node.
+**Cost.** Earlier releases' tools cannot retire. A recorded hold of a failed retire can keep a build from saving for 5 s, once after each start of a node. Nodes now look among the failed attempts on their disks, so a node holds an attempt a second time only if it was stopped or unconfirmed as its hold ended, or has lost that disk.
 
 **Test.** `faults/keys/replayed-retire-drops-saved-entries` and `VotesTest`.

@@ -31,7 +31,7 @@ def served_after_revoke(r, c, name, during_a_retire):
         if "the build is retired, but" not in said:
             could_not_run("node 2 was not alone in counting the votes:", said)
     r.shape([2], [0, 1], cut=True)
-    time.sleep(5)
+    time.sleep(0 if during_a_retire else 5)  # The others soon end the epoch by themselves.
     r.ready(0, 1)
     for wanted in name, fingerprint(name):
         done = r.admin("revoke", wanted, "--timeout", "1s")

@@ -56,7 +56,7 @@ def revokes(version, during_a_retire):
             broken("the node did not die between hold and vote: " + said)
     else:
         rig.stop(2, signal.SIGKILL)
-    time.sleep(10)
+    time.sleep(0 if during_a_retire else 10)  # The others soon end the epoch by themselves.
     states = [rig.get(node, "/ready")[1].strip() for node in (0, 1)]
     if states != ["ready", "ready"]:
         broken(f"the others are {states}")

@@ -16,14 +16,16 @@ import fleetwarm.protocol.Label;
 import java.util.List;
 
 /**
- * Keeps {@link Ballot}s as the entries of a build of their own. So they are pulled, recovered and
- * read by the rules that guard entries against lost disks, old disks and twins.
+ * Keeps {@link Ballot}s and the verdicts of runoffs as the entries of a build of their own. So they
+ * are pulled, recovered and read by the rules that guard entries against lost disks, old disks and
+ * twins.
  */
 public final class BallotBox {
   /** It is under no quota, in no status and never retired. */
   public static final Hash BUILD = Hash.of("fleetwarm members".getBytes(US_ASCII));
 
   private static final BuildId ID = new BuildId(BUILD, 0);
+  private static final String SPARED = "failed retire";
 
   private final Store store;
 
@@ -34,14 +36,30 @@ public final class BallotBox {
   void cast(int generation, Ballot ballot) {
     ByteWriter out = new ByteWriter();
     ballot.write(out);
-    Chunk chunk = Chunk.of(out.toByteArray());
-    Entry entry =
-        Entry.of(new Label(BUILD, routine(generation), "", 0, 0), chunk.hash(), List.of());
     store.recheck();
-    if (!store.hasEntry(ID, entry.name())) {
-      store.putChunk(ID, chunk);
-      store.putEntries(ID, List.of(entry));
-    }
+    put(routine(generation), Chunk.of(out.toByteArray()));
+  }
+
+  /** Stores that the attempt has lost its {@link Runoff}. */
+  void spare(long attempt) {
+    put(SPARED, verdict(attempt));
+  }
+
+  boolean hasSpared(long attempt) {
+    return store.hasEntry(ID, entry(SPARED, verdict(attempt)).name());
+  }
+
+  private static Chunk verdict(long attempt) {
+    return Chunk.of(new ByteWriter().unsigned(attempt).toByteArray());
+  }
+
+  private void put(String routine, Chunk chunk) {
+    store.putChunk(ID, chunk);
+    store.putEntries(ID, List.of(entry(routine, chunk)));
+  }
+
+  private static Entry entry(String routine, Chunk chunk) {
+    return Entry.of(new Label(BUILD, routine, "", 0, 0), chunk.hash(), List.of());
   }
 
   /** The durable ballots that were cast in a generation, to choose the next. */

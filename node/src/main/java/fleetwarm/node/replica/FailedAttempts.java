@@ -3,7 +3,6 @@ package fleetwarm.node.replica;
 import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.BuildId;
-import fleetwarm.node.store.Lists;
 import fleetwarm.node.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,7 @@ final class FailedAttempts {
     this.store = store;
     byte[] saved = store.shelf().note(NOTE);
     if (saved != null) {
-      votes.addAll(Lists.read(new ByteReader(saved), Stake::read));
+      votes.addAll(Interests.read(new ByteReader(saved)).stakes());
     }
   }
 
@@ -40,7 +39,7 @@ final class FailedAttempts {
         votes.remove(0);
       }
       ByteWriter out = new ByteWriter();
-      Lists.write(out, votes, Stake::write);
+      new Interests(votes, List.of()).write(out);
       store.writeNote(NOTE, out.toByteArray());
     }
   }

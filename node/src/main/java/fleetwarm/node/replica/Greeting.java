@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster 0 before it has one
  * @param pledge the cluster that it last agreed to found, or 0
  * @param sightings how far it has read in each run of the receiver, oldest first
- * @param stakes its holds and votes, which {@link PeerMessage} puts after the body
+ * @param interests its holds, votes and runoffs, which {@link PeerMessage} puts after the body
  * @param roster its members unless they are the founders, after those
  */
 public record Greeting(
@@ -24,7 +24,7 @@ public record Greeting(
     Standing standing,
     Incarnations incarnations,
     List<Position> sightings,
-    List<Stake> stakes,
+    Interests interests,
     @Nullable Roster roster) {
   /** Whether the sender is that member of the caller's cluster, as far as either has one. */
   public boolean isFrom(int called, Greeting caller) {
@@ -33,6 +33,10 @@ public record Greeting(
         && (cluster == caller.cluster
             || cluster == Identity.NONE
             || caller.cluster == Identity.NONE);
+  }
+
+  List<Stake> stakes() {
+    return interests.stakes();
   }
 
   int generation() {
@@ -48,7 +52,7 @@ public record Greeting(
     return knows(other.member, other.incarnations.own());
   }
 
-  Greeting with(List<Stake> itsStakes, @Nullable Roster itsRoster) {
+  Greeting with(Interests itsInterests, @Nullable Roster itsRoster) {
     return new Greeting(
         membersDigest,
         member,
@@ -57,7 +61,7 @@ public record Greeting(
         standing,
         incarnations,
         sightings,
-        itsStakes,
+        itsInterests,
         itsRoster);
   }
 
@@ -70,7 +74,7 @@ public record Greeting(
         Standing.values()[in.below(Standing.values().length)],
         Incarnations.read(in),
         Lists.read(in, Position::read),
-        List.of(),
+        Interests.NONE,
         null);
   }
 

@@ -109,10 +109,10 @@ public record PeerMessage(Greeting greeting, Body body) {
     ByteReader in = new ByteReader(bytes);
     Greeting greeting = Greeting.read(in);
     Body body = readBody(in);
-    List<Stake> stakes = in.remaining() == 0 ? List.of() : Lists.read(in, Stake::read);
+    Interests interests = in.remaining() == 0 ? Interests.NONE : Interests.read(in);
     Roster roster = in.remaining() == 0 ? null : Roster.read(in);
     in.expectEnd();
-    return new PeerMessage(greeting.with(stakes, roster), body);
+    return new PeerMessage(greeting.with(interests, roster), body);
   }
 
   private static Body readBody(ByteReader in) {
@@ -142,8 +142,8 @@ public record PeerMessage(Greeting greeting, Body body) {
     body.write(out);
     Roster roster = greeting.roster();
     // A node has none before all members have answered a retire, so no earlier release meets any.
-    if (!greeting.stakes().isEmpty() || roster != null) {
-      Lists.write(out, greeting.stakes(), Stake::write);
+    if (!greeting.interests().equals(Interests.NONE) || roster != null) {
+      greeting.interests().write(out);
     }
     if (roster != null) {
       roster.write(out);

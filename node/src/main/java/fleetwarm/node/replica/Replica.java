@@ -68,8 +68,8 @@ public final class Replica {
     barriers = new Barriers(self, rounds, host);
     pulse = new Pulse(barriers, host);
     intake = new Intake(store, quotas, host);
-    retirements = new Retirements(self, store, rounds, host);
     ballots = new BallotBox(store);
+    retirements = new Retirements(self, store, rounds, ballots, host);
     roster = self.members().roster();
     sender = introduction();
   }

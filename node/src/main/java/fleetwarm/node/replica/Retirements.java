@@ -7,15 +7,14 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Request.Retire;
 import fleetwarm.protocol.Request.Retire.Step;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Ends a build's epoch once every member has voted for that, and no sooner. The nodes count the
- * votes themselves, so a tool that vanishes leaves nothing open.
+ * Ends a build's epoch once every member has voted for that. The nodes count the votes themselves,
+ * so a tool that vanishes leaves nothing open, and {@link Runoffs} settle what a member that
+ * vanishes would.
  *
  * <p>A tool has every member <em>hold</em> the build, and then has each turn its hold into a
  * <em>vote</em>. A hold ends by itself, or with the process, and then cannot become a vote. So a
@@ -29,7 +28,7 @@ import java.util.stream.Stream;
  * that has no room to catch up would block the retire that makes room.
  *
  * <p>That an attempt has failed must stay true too, so no node takes over one of its {@link
- * FailedAttempts}.
+ * FailedAttempts}, or holds it again for a recorded request.
  *
  * <p>All holds and votes of an attempt are of one generation. So if all have voted, a new member
  * finds that among those who confirm it, and takes the vote over too.
@@ -38,7 +37,8 @@ final class Retirements {
   /** Longer than a tool waits for the slowest member's hold. */
   private static final long HOLD_MS = 5_000;
 
-  private static final int ENDED_REMEMBERED = 4_096;
+  /** Longer than a tool waits for the count, so that a member which is only slow has its say. */
+  private static final long OVERDUE_MS = 15_000;
 
   /**
    * What only this process knows of a stake.
@@ -51,27 +51,28 @@ final class Retirements {
   private final Self self;
   private final Stakes stakes;
   private final FailedAttempts failed;
+  private final Runoffs runoffs;
   private final Store store;
   private final Rounds rounds;
   private final Host host;
   private final Map<Long, Terms> terms = new HashMap<>();
+  private int generation;
 
-  /** The attempts that it had a stake in, so that a recorded request cannot hold a build again. */
-  private final Set<Long> ended = new LinkedHashSet<>();
-
-  Retirements(Self self, Store store, Rounds rounds, Host host) {
+  Retirements(Self self, Store store, Rounds rounds, BallotBox box, Host host) {
     this.self = self;
     this.store = store;
     this.rounds = rounds;
     this.host = host;
     stakes = self.stakes();
     failed = new FailedAttempts(store);
-    stakes.all().forEach(vote -> terms.put(vote.attempt(), new Terms(host.newId(), 0, 0, false)));
+    runoffs = new Runoffs(self, store, rounds, box);
+    Terms resumed = new Terms(host.newId(), host.nowMs(), 0, false);
+    stakes.all().forEach(vote -> terms.put(vote.attempt(), resumed));
   }
 
   /** Those of which no publish may be acknowledged. */
   List<Hash> heldBuilds() {
-    return stakes.all().stream()
+    return Stream.concat(stakes.all().stream(), stakes.runoffs().stream().map(Runoff::vote))
         .map(Stake::build)
         .filter(store::isCurrent)
         .map(BuildId::fingerprint)
@@ -85,7 +86,7 @@ final class Retirements {
         new Stake(new BuildId(retire.fingerprint(), retire.epoch()), attempt, false, false);
     Stake stake = stakes.of(attempt);
     if (retire.cluster() == self.members().roster().idIn(self.identity().cluster())) {
-      if (retire.step() == Step.HOLD && stake == null && !ended.contains(attempt)) {
+      if (retire.step() == Step.HOLD && stake == null && !failed.has(hold)) {
         begin(hold);
       } else if (retire.step() == Step.VOTE && stake != null) {
         vote(stake, retire.tokens());
@@ -93,13 +94,18 @@ final class Retirements {
         end(hold);
       }
     }
-    return termsOf(attempt).token();
+    // A tool takes no token for a sign that the attempt has failed. This one takes no vote.
+    long token = termsOf(attempt).token();
+    return token == Retiring.NO_TOKEN && stakes.runoffOf(attempt) != null ? host.newId() : token;
   }
 
   private void begin(Stake stake) {
     if (store.isCurrent(stake.build())) {
       terms.put(stake.attempt(), new Terms(host.newId(), host.nowMs(), rounds.drawTicket(), false));
       stakes.put(stake);
+      if (self.standing() == Standing.READY) {
+        stakes.unbroken.add(stake.attempt());
+      }
     }
   }
 
@@ -116,6 +122,11 @@ final class Retirements {
 
   /** Call before the same rounds can confirm the node. */
   void advance() {
+    rounds.peers().stream().flatMap(Retirements::lastWords).forEach(runoffs::hear);
+    if (self.standing() != Standing.READY || generation != self.members().generation()) {
+      generation = self.members().generation();
+      stakes.unbroken.clear();
+    }
     if (self.isMovingOn()) {
       return; // Else it could tell the next generation of a vote that it has ended in this one.
     }
@@ -124,7 +135,7 @@ final class Retirements {
     }
     rounds.peers().stream().flatMap(Retirements::lastWords).forEach(this::hear);
     for (Stake stake : stakes.all()) {
-      if (stake.isVote() && haveAllVoted(stake)) {
+      if (stake.isVote() && haveAllVoted(stake) && !runoffs.showFailureOf(stake)) {
         store.raiseEpoch(stake.next());
       }
       if (store.isCurrent(stake.build()) && hasLapsed(stake)) {
@@ -132,7 +143,28 @@ final class Retirements {
         end(stake);
       } else if (!store.isCurrent(stake.build()) || (stake.isVote() && hasFailed(stake))) {
         end(stake);
+      } else if (stake.isVote()) {
+        keepUp(stake);
       }
+    }
+    runoffs.advance();
+  }
+
+  /** Any save that an earlier process of this member had a part in needed one of those peers. */
+  private void keepUp(Stake vote) {
+    long vouching =
+        rounds.peers().stream()
+            .filter(
+                peer ->
+                    wordsForThisProcess(peer)
+                        .filter(self::hasSameMembers)
+                        .anyMatch(word -> Runoffs.vouches(word, vote)))
+            .count();
+    if (vouching >= self.witnessesNeeded()) {
+      stakes.unbroken.add(vote.attempt());
+    }
+    if (host.nowMs() - termsOf(vote.attempt()).sinceMs() >= OVERDUE_MS) {
+      runoffs.open(vote);
     }
   }
 
@@ -151,10 +183,14 @@ final class Retirements {
         Stream.ofNullable(peer.lastRound).map(Round::greeting), Stream.ofNullable(peer.greeting));
   }
 
-  private Stream<Stake> votesOf(Peer peer) {
+  private Stream<Greeting> wordsForThisProcess(Peer peer) {
     return lastWords(peer)
         .filter(word -> !self.register().isOutdated(word))
-        .filter(word -> word.knows(self.members().self(), self.register().own()))
+        .filter(word -> word.knows(self.members().self(), self.register().own()));
+  }
+
+  private Stream<Stake> votesOf(Peer peer) {
+    return wordsForThisProcess(peer)
         .flatMap(word -> word.stakes().stream())
         .filter(Stake::isVote)
         .distinct();
@@ -165,6 +201,7 @@ final class Retirements {
     for (Stake vote : votes) {
       if (!vote.equals(stakes.of(vote.attempt()))
           && !failed.has(vote)
+          && !runoffs.showFailureOf(vote)
           && votes.stream().filter(vote::equals).count() >= self.witnessesNeeded()) {
         begin(vote);
       }
@@ -196,12 +233,13 @@ final class Retirements {
 
   private boolean hasFailed(Stake stake) {
     // A round has brought the next epoch, if that is why the peer has no stake.
-    return rounds
-        .since(termsOf(stake.attempt()).ticket())
-        .map(Round::greeting)
-        .filter(peer -> peer.standing() == Standing.READY)
-        .anyMatch(
-            peer -> !peer.stakes().contains(stake) && !peer.stakes().contains(stake.asHold()));
+    return runoffs.showFailureOf(stake)
+        || rounds
+            .since(termsOf(stake.attempt()).ticket())
+            .map(Round::greeting)
+            .filter(peer -> peer.standing() == Standing.READY)
+            .anyMatch(
+                peer -> !peer.stakes().contains(stake) && !peer.stakes().contains(stake.asHold()));
   }
 
   private Terms termsOf(long attempt) {
@@ -215,9 +253,5 @@ final class Retirements {
     }
     terms.remove(stake.attempt());
     stakes.remove(stake);
-    ended.add(stake.attempt());
-    if (ended.size() > ENDED_REMEMBERED) {
-      ended.remove(ended.iterator().next());
-    }
   }
 }

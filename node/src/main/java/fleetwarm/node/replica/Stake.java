@@ -1,7 +1,5 @@
 package fleetwarm.node.replica;
 
-import fleetwarm.codec.ByteReader;
-import fleetwarm.codec.ByteWriter;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Epochs;
 
@@ -13,9 +11,6 @@ import fleetwarm.protocol.Epochs;
  * @param isPurge only in a stake that an earlier release took, whose vote may still be counted
  */
 public record Stake(BuildId build, long attempt, boolean isVote, boolean isPurge) {
-  private static final int VOTE = 1;
-  private static final int PURGE = 2;
-
   Stake asVote() {
     return new Stake(build, attempt, true, isPurge);
   }
@@ -28,17 +23,5 @@ public record Stake(BuildId build, long attempt, boolean isVote, boolean isPurge
   BuildId next() {
     long epoch = isPurge ? Epochs.afterAPurge(build.epoch()) : build.epoch() + 1;
     return new BuildId(build.fingerprint(), epoch);
-  }
-
-  static Stake read(ByteReader in) {
-    BuildId build = BuildId.read(in);
-    long attempt = in.unsigned();
-    int flags = in.u8();
-    return new Stake(build, attempt, (flags & VOTE) != 0, (flags & PURGE) != 0);
-  }
-
-  void write(ByteWriter out) {
-    build.write(out);
-    out.unsigned(attempt).u8((isVote ? VOTE : 0) | (isPurge ? PURGE : 0));
   }
 }

@@ -49,7 +49,7 @@ final class Mishearing {
             standing,
             incarnations,
             said.sightings(),
-            said.stakes(),
+            said.interests(),
             said.roster()),
         message.body());
   }

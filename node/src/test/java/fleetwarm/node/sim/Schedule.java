@@ -6,6 +6,8 @@ import fleetwarm.client.PublishAttempt;
 import fleetwarm.node.replica.Members;
 import fleetwarm.protocol.Hash;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ final class Schedule {
   private static final long RECOVERY_MS = 15_000;
   private static final long SETTLE_MS = 12_000;
   private static final long FETCH_MS = 2_000;
+  private static final long RUNOFF_ENDS_MS = 23_000;
 
   /** What happened, to show that the schedules are not idle. */
   record Totals(long saved, long retired, long reads, long wipes, long oldDisks, long twins) {
@@ -119,6 +122,102 @@ final class Schedule {
     converge();
     promises.checkDurability();
     return promises.now().saved();
+  }
+
+  /**
+   * A minority vanishes as the votes are asked for. The others must save again without it, or else
+   * faults meet their runoff, and disks from the middle of it come back later.
+   */
+  long runWithMissingVoters() {
+    nodes.forEach(SimNode::start);
+    for (int left = 3; left > 0; left--) {
+      calm();
+      writers.rough = false;
+      writers.onAcknowledged = node -> {};
+      awaitRetires();
+      List<SimNode> order = world.shuffled(nodes);
+      List<SimNode> missing = order.subList(0, 1 + world.random.nextInt(nodes.size() / 2));
+      boolean hearsVotes = world.chance(0.4);
+      writers.retire(() -> vanish(missing), node -> hearsVotes || !missing.contains(node));
+      if (world.chance(0.2)) {
+        world.runFor(RUNOFF_ENDS_MS);
+        List<SimNode> others = order.subList(missing.size(), order.size());
+        check(
+            others.stream().noneMatch(Schedule::holdsABuild),
+            () -> "a majority waits for a missing voter");
+      } else {
+        disturbTheRunoff();
+      }
+      writers.rough = true;
+      storm(4_000, 500);
+    }
+    calm();
+    world.runFor(RUNOFF_ENDS_MS);
+    awaitRetires();
+    converge();
+    promises.checkDurability();
+    check(nodes.stream().noneMatch(Schedule::holdsABuild), () -> "a retire stays open");
+    return promises.now().saved();
+  }
+
+  private void vanish(List<SimNode> missing) {
+    switch (world.random.nextInt(5)) {
+      case 0 -> missing.forEach(SimNode::pause);
+      case 1 -> missing.forEach(SimNode::losePower);
+      default -> faults.cutOff(missing);
+    }
+  }
+
+  /** The missing members return to one majority after another, while the scores are counted. */
+  private void disturbTheRunoff() {
+    runUntilAScoreChanges(RUNOFF_ENDS_MS);
+    for (int left = 1 + world.random.nextInt(12); left > 0; left--) {
+      if (world.chance(0.7)) {
+        nodes.forEach(SimNode::resume);
+        nodes.forEach(SimNode::start);
+        isolateAMinority(world.shuffled(nodes));
+      }
+      if (world.chance(0.15)) {
+        nodes.forEach(faults::backUp);
+      } else if (world.chance(0.1)) {
+        faults.strike(world.anyOf(nodes));
+      }
+      runUntilAScoreChanges(3_000);
+    }
+  }
+
+  /** A node that has just settled the runoff is cut off, and the others go on without its word. */
+  private void runUntilAScoreChanges(long mostMs) {
+    List<SimNode> holding = nodes.stream().filter(Schedule::holdsABuild).toList();
+    List<String> before = scores();
+    for (long waitedMs = 0; waitedMs < mostMs && scores().equals(before); waitedMs += 5) {
+      world.runFor(5);
+    }
+    List<SimNode> order = world.shuffled(nodes);
+    for (SimNode node : holding) {
+      if (!holdsABuild(node) && world.chance(0.7)) {
+        Collections.swap(order, 0, order.indexOf(node));
+        isolateAMinority(order);
+        load(3_000);
+        return;
+      }
+    }
+  }
+
+  private List<String> scores() {
+    return nodes.stream()
+        .map(
+            node -> Arrays.toString(node.store == null ? null : node.store.shelf().note("runoffs")))
+        .toList();
+  }
+
+  private void isolateAMinority(List<SimNode> order) {
+    faults.healNetwork();
+    faults.cutOff(order.subList(0, nodes.size() / 2));
+  }
+
+  private static boolean holdsABuild(SimNode node) {
+    return node.replica != null && !node.replica.heldBuilds().isEmpty();
   }
 
   private void strikeSoon(SimNode node, double rate) {

@@ -49,6 +49,19 @@ class SimulationTest {
   }
 
   @Test
+  void schedules_withMembersThatVanishAtAVote_saveAgainAndKeepEveryPromise() {
+    Consumer<String> trace = SCHEDULES == 1 ? System.out::println : line -> {};
+    long schedules = (SCHEDULES + 9) / 10;
+    long saved =
+        LongStream.range(FIRST_SEED, FIRST_SEED + schedules)
+            .parallel()
+            .map(
+                seed -> replayable(seed, new Schedule(seed, Bug.NONE, trace)::runWithMissingVoters))
+            .sum();
+    assertThat(saved).isGreaterThan(schedules);
+  }
+
+  @Test
   void changingSchedules_realCode_keepEveryPromise() {
     Consumer<String> trace = CHANGING_SCHEDULES == 1 ? System.out::println : line -> {};
     ChangingSchedule.Totals totals =

@@ -52,6 +52,34 @@ class VotesTest {
   }
 
   @Test
+  void hold_replayedAfterARestartOfAll_holdsNothing() {
+    world.runFor(SETTLE_MS);
+    nodes.forEach(SimNode::losePower);
+    nodes.forEach(SimNode::start);
+    world.runFor(SETTLE_MS);
+
+    send(Step.HOLD, nodes);
+
+    assertThat(nodes).allMatch(this::acknowledges);
+  }
+
+  @Test
+  void votes_aMemberDiesAndTwoOthersRestartInTurn_endTheEpochWithoutIt() {
+    List<SimNode> others = nodes.subList(1, 5);
+    nodes.get(0).losePower();
+    send(Step.VOTE, others);
+    for (SimNode node : others.subList(0, 2)) {
+      node.losePower();
+      node.start();
+      world.runFor(1_500);
+    }
+    world.runFor(2 * SETTLE_MS);
+
+    assertThat(others).extracting(VotesTest::epochOf).containsOnly(1L);
+    assertThat(others).allMatch(node -> node.replica.heldBuilds().isEmpty());
+  }
+
+  @Test
   void vote_replayedAfterARestartOfAll_dropsNothing() {
     nodes.forEach(SimNode::losePower);
     nodes.forEach(SimNode::start);
@@ -129,7 +157,7 @@ class VotesTest {
   }
 
   private void send(Step step, List<SimNode> to) {
-    long cluster = nodes.get(0).replica.member().cluster();
+    long cluster = to.get(0).replica.member().cluster();
     Request.Retire request = new Request.Retire(step, BUILD, cluster, 0, 1, List.copyOf(tokens));
     NodeStatus.Build build = new NodeStatus.Build(BUILD, 0, 0, 0, 0, 0, BuildNotes.NONE);
     for (SimNode node : to) {
