@@ -259,6 +259,7 @@ public final class Fleet {
     return switch (command) {
       case "fill" -> fill(n[0], n[1], n[2], n[3], n[4], n[5]);
       case "follow" -> follow(n[0], n[1], n[2], n[3]);
+      case "arrive" -> arrive(n[0], n[1], n[2], n[3]);
       case "herd" -> herd(n[0], n[1], n[2], n[3], n[4] == 1, n[5] == 1, n[6]);
       case "churn" -> churn(n[0], n[1], n[2], n[3], n[4]);
       case "flood" -> flood(n[0], n[1], n[2], n[3], n[4]);
@@ -325,6 +326,16 @@ public final class Fleet {
       lacking += each.up.await(Math.max(0, end - now()), TimeUnit.MILLISECONDS) ? 0 : 1;
     }
     return "{\"lacking\":%d,\"ms\":%d}".formatted(lacking, now() - began);
+  }
+
+  /** The same within so many seconds, whatever becomes of their packs. */
+  static String arrive(int count, int first, int builds, int seconds) throws Exception {
+    long began = now();
+    for (int i = 0; i < count; i++) {
+      sleepUntil(began + 1000L * seconds * i / count);
+      instances.add(start(first + i % builds, false, true));
+    }
+    return "{}";
   }
 
   /** Starts instances that may have traits and may bid, and times their packs. They stay. */

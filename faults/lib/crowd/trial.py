@@ -174,8 +174,7 @@ def thrice(load):
 
 def follow(clients, number, seconds):
     def begin(count, first, builds):
-        if count:
-            clients.begin("follow", count, first, builds, max(1, count // 15))
+        clients.begin("arrive", count, first, builds, 15)
 
     hot = [round(share * args.followers) for share in HOT_SHARES]
     for build, count in enumerate(hot):

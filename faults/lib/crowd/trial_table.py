@@ -95,4 +95,6 @@ for second in range(0, plan.END, STEP):
     cells += [f"{(max if k in WORST else mean)(row[k]):7.2f}" if k in row else " " * 7 for k in WORST + MEAN]
     print(f"{second:4}", *cells, EVENTS.get(second, "").lower())
 wrong = sum(record["wrong"] for record in records)
-print(f"wrong entries {wrong}, called absent {absent}, lacked at the end {lacked}, starts without all of a pack {short}")
+print(
+    f"wrong entries {wrong}, called absent {absent}, lacked at the end {lacked}, starts without all of a pack {short}"
+)
