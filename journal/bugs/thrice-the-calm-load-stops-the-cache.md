@@ -1,11 +1,13 @@
-# Open: a start waits behind thousands of other builds
+# A start waited behind thousands of other builds
 
 **Found by** a model, in [the runs at three times the calm load](../overload.md#three-times-the-calm-load).
 
-**Shows as.** While 3,000 builds start within four seconds at nodes with a fifth of a core, another build's start had its pack after 7.5, 14.5, 16.1, 8.8 and 16.1 s in five runs. The first was before that day's changes, which may have made this worse. Saves, fetches and `revoke` go on, and no node dies.
+**Showed as.** While 3,000 builds started within four seconds at nodes with a fifth of a core, another build's start had its pack after 7.5 to 16.9 s in six runs.
 
-**Cause.** It was not traced. Starts wait in order of arrival, both at the door and for their packs. Each asks every node, and one node built 12,650 packs for 7,373 starts, probably since channels were closed for room meanwhile.
+**Cause.** Starts waited in order of arrival, at the door and for the threads that write packs. A pack waited 3 s in the mean, which is as long as a client does. So each start asked all nodes, each node wrote its pack, and most were written for a start that had gone. Packs that nobody had asked for stood in the same queue, and each slice of a large pack went to its end again. A channel whose start waited also took a turn at every beat.
 
-**What is left to try.** Serve the newest start first, which has yet to ask another node. Build no pack for a start that has gone. The first would change how a seeded herd is served, and was not timed.
+**Fix.** The newest start goes first: for the threads always, and at the door once that line is 400 ms long. Packs that have been begun get every other slice. While packs wait for a thread, none is begun unasked, and one whose start has gone is given up. A channel that only waits for its pack sleeps until a slice is done.
 
-**Test.** `faults/cluster/thrice-the-calm-load-stops-the-cache` with `LOADS=builds`, expected to fail.
+**Test.** `faults/cluster/thrice-the-calm-load-stops-the-cache` with `LOADS=builds`, where the worst start took 16.9 s before and 2.9 s after. CI has `PressesTest` and `DoorTest`.
+
+**Cost.** Under overload the first starts of a burst get their packs last. The case times only the starts that come after it.

@@ -28,8 +28,8 @@ final class Threads {
 
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-  /** Few, so that each has several requests to handle when it wakes. */
-  final EventLoopGroup serverLoops = loops("server", Math.max(2, Math.min(CORES / 4, 4)));
+  /** Half of the cores, so that each has several requests to handle when it wakes. */
+  final EventLoopGroup serverLoops = loops("server", Math.max(2, Math.min(CORES / 2, 8)));
 
   /** Apart from the server's, so that a herd delays neither its own pulls nor its peers'. */
   final EventLoopGroup peerLoop = loops("peers", 1);

@@ -42,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  * each of its rounds, so those that it has come first. The rest wait here, unanswered, since
  * silence is what slows a client that heeds no delay. One that hangs up costs nothing more. Urgent
  * callers have a line of their own, and so have starts. Of the patient ones the newest goes first:
- * it has yet to ask another node, and the oldest is about to give up. Few of them go in while the
- * kernel's queue is long, since a peer may stand in it.
+ * it has yet to ask another node, and the oldest is about to give up. So it is with starts, once
+ * their line is slow. Few of them go in while the kernel's queue is long, since a peer may stand in
+ * it.
  */
 public final class Door implements AutoCloseable {
   /** What an event loop does with a connection. */
@@ -66,6 +67,9 @@ public final class Door implements AutoCloseable {
 
   /** No client waits so long. One that was closed sooner would only call again. */
   private static final long LINE_NS = 15_000_000_000L;
+
+  /** A start that has waited so long has asked other nodes too. */
+  static final long HEDGED_NS = 400_000_000L;
 
   private static final long LOOK_MS = 250;
 
@@ -187,7 +191,7 @@ public final class Door implements AutoCloseable {
       Set<Hash> builds = urgency.revoking().get();
       if (!builds.isEmpty()) {
         patient.removeIf(
-            each -> each.followed != null && builds.contains(each.followed) && starts.add(each));
+            each -> each.followed != null && builds.contains(each.followed) && urgent.add(each));
       }
     }
   }
@@ -222,7 +226,8 @@ public final class Door implements AutoCloseable {
   private void letIn(int mostPatient) {
     needsRoom = true; // Before the look at the loops, or their word could be lost.
     letIn(urgent, Loop::urgentRoom, Integer.MAX_VALUE);
-    letIn(starts, Loop::startRoom, Integer.MAX_VALUE);
+    boolean isSlow = !starts.isEmpty() && System.nanoTime() - starts.first().sinceNs > HEDGED_NS;
+    letIn(isSlow ? starts.descendingSet() : starts, Loop::startRoom, Integer.MAX_VALUE);
     letIn(patient.descendingSet(), Loop::patientRoom, mostPatient);
     needsRoom = isAnyWaiting();
   }

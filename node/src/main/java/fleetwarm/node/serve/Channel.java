@@ -4,6 +4,7 @@ import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.node.store.Holding;
+import fleetwarm.protocol.Heartbeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,27 +28,25 @@ final class Channel {
   /** A reader of a growing pack asks for more within this time. */
   private static final long DESERTED_MS = 250;
 
-  /** Which idle polls get a heartbeat from a view, which must then be complete and fresh. */
-  enum Vouching {
-    FOR_NONE,
-    /** Else a first heartbeat could take a whole interval, and then come last in a long burst. */
-    FOR_NEW_POLLS,
-    FOR_ALL
-  }
+  /** For a view that vouches for no heartbeat. */
+  static final long UNVOUCHED = Long.MIN_VALUE;
 
   /** A poll, and the end of the view that came with it. */
   private static final class Held {
     final Poll poll;
     final long needed;
+    final long phaseMs;
 
     /** Since when it has had news to wait for. */
     long dueSinceMs = Long.MAX_VALUE;
 
-    /** Whether it is new, and came with a view that is good for a heartbeat. */
-    boolean isOwedAHeartbeat;
+    /** The first is due at once, or it could take a whole interval. */
+    long heartbeatDueMs = UNVOUCHED + 1;
 
-    Held(Poll poll, long needed, boolean isOwedAHeartbeat) {
-      this.isOwedAHeartbeat = isOwedAHeartbeat;
+    boolean awaitsHeartbeats;
+
+    Held(Poll poll, long needed, long phaseMs) {
+      this.phaseMs = phaseMs;
       this.poll = poll;
       this.needed = needed;
     }
@@ -69,6 +68,7 @@ final class Channel {
   private final Editions editions;
   private final PackScheduler scheduler;
   private final FeedLag lag;
+  private final Rhythm rhythm;
   private final Consumer<Poll> reroute;
   private final List<Held> held = new ArrayList<>();
   private final AtomicInteger connectedReaders = new AtomicInteger();
@@ -78,6 +78,7 @@ final class Channel {
   private long behindSinceMs = Long.MAX_VALUE;
   private volatile long wokenAtMs;
   private volatile long restingAt;
+  private volatile long heartbeatDueMs = Long.MAX_VALUE;
   private volatile long dormantUntilMs = Long.MIN_VALUE;
   private volatile long bulkyUntilMs = Long.MIN_VALUE;
   private volatile long bootedAtMs;
@@ -91,7 +92,8 @@ final class Channel {
   // Guarded by this.
   private final List<Held> inbox = new ArrayList<>();
   private @Nullable View latest;
-  private boolean heartbeatDue;
+  private long vouchedAtMs = UNVOUCHED;
+  private long arrivals;
   private boolean hasWork;
   private boolean working;
 
@@ -102,10 +104,12 @@ final class Channel {
       String cohort,
       TallyCache tallies,
       FeedLag lag,
+      Rhythm rhythm,
       Consumer<Poll> reroute) {
     this.context = context;
     this.build = build;
     this.lag = lag;
+    this.rhythm = rhythm;
     this.reroute = reroute;
     this.cohort = cohort;
     reports = new Reports(tallies, build, cohort, context.nowMs());
@@ -160,21 +164,33 @@ final class Channel {
         && poll.send(pack, state, context.room().budgets.answerSegments(), crowd());
   }
 
-  /** The view must be complete for every poll but a partial one, and no older than the last one. */
-  synchronized void submit(View view, List<Poll> polls, Vouching vouching) {
-    boolean heartbeat = vouching == Vouching.FOR_ALL;
+  /**
+   * The view must be complete for every poll but a partial one, and no older than the last one.
+   *
+   * @param askedAtMs when it was asked for, if it is complete and fresh; else {@link #UNVOUCHED}
+   */
+  synchronized void submit(View view, List<Poll> polls, long askedAtMs) {
     latest = view;
-    if (polls.isEmpty() && !heartbeat && isDormant()) {
+    if (polls.isEmpty() && !owesAHeartbeat(askedAtMs) && isDormant()) {
       return;
     }
-    heartbeatDue |= heartbeat;
+    vouchedAtMs = Math.max(vouchedAtMs, askedAtMs);
     polls.forEach(this::countConnection);
     heldBoots.addAndGet((int) polls.stream().filter(Poll::isBoot).count());
     // Those furthest behind come first, so that an edition made for them serves the rest too.
     polls.stream()
         .sorted(Comparator.comparingLong(poll -> view.reachedBy(poll.bookmark())))
-        .forEach(poll -> inbox.add(new Held(poll, view.end(), vouching == Vouching.FOR_NEW_POLLS)));
+        .forEach(poll -> inbox.add(new Held(poll, view.end(), nextPhaseMs())));
     wake();
+  }
+
+  private long nextPhaseMs() {
+    return rhythm.phaseMs(build.fingerprint().prefix(), arrivals++);
+  }
+
+  /** It goes on owing one until a view vouches for that. */
+  boolean owesAHeartbeat(long atMs) {
+    return heartbeatDueMs <= atMs;
   }
 
   /** Whether a turn would find nothing to do, as in most channels at most beats. */
@@ -259,18 +275,18 @@ final class Channel {
     queued.run();
     Runnable turn = context.begin(Steps.Step.TURN);
     View view;
-    boolean heartbeat;
+    long askedAtMs;
     synchronized (this) {
       view = latest;
-      heartbeat = heartbeatDue;
-      heartbeatDue = false;
-      if (held.addAll(inbox) || heartbeat) {
+      askedAtMs = vouchedAtMs;
+      vouchedAtMs = UNVOUCHED;
+      if (held.addAll(inbox) || owesAHeartbeat(askedAtMs)) {
         restUntilMs = Long.MIN_VALUE;
       }
       inbox.clear();
       hasWork = false;
     }
-    boolean hasMore = view != null && takeTurn(view, heartbeat);
+    boolean hasMore = view != null && takeTurn(view, askedAtMs);
     turn.run();
     synchronized (this) {
       working = false;
@@ -281,7 +297,7 @@ final class Channel {
   }
 
   /** Returns whether another turn should follow at once. */
-  private boolean takeTurn(View view, boolean heartbeat) {
+  private boolean takeTurn(View view, long askedAtMs) {
     // Read after the view was taken: if the epoch is still ours, the view has none of the next.
     Holding now = context.shelf().build(build.fingerprint());
     if (closed || !now.id().equals(build)) {
@@ -306,10 +322,7 @@ final class Channel {
     }
     Turn turn = new Turn(context, editions, scheduler, now, view, crowd());
     if (!isResting) {
-      serveHeld(turn, now, view);
-    }
-    if (heartbeat) {
-      turn.idle().forEach(Poll::heartbeat);
+      serveHeld(turn, now, view, askedAtMs);
     }
     if (wanted && lag.isCalm()) {
       scheduler.keepFresh(now, view, bootedAtMs);
@@ -325,7 +338,11 @@ final class Channel {
     }
     editions.prune();
     reports.age(context.nowMs());
-    dormantUntilMs = wanted && scheduler.awaitsQuiet() ? Long.MIN_VALUE : restUntilMs;
+    if (held.size() == heldBoots.get() && isAwaited() && scheduler.isWriting()) {
+      dormantUntilMs = context.nowMs() + DESERTED_MS;
+    } else {
+      dormantUntilMs = wanted && scheduler.awaitsQuiet() ? Long.MIN_VALUE : restUntilMs;
+    }
     return hasMore;
   }
 
@@ -333,10 +350,7 @@ final class Channel {
     int idleBefore = turn.idle().size();
     boolean isAnswered = turn.serve(waiting.poll, waiting.needed);
     boolean isIdle = turn.idle().size() > idleBefore;
-    if (isIdle && waiting.isOwedAHeartbeat) {
-      waiting.poll.heartbeat();
-    }
-    waiting.isOwedAHeartbeat = false;
+    waiting.awaitsHeartbeats = isIdle && Heartbeat.mostFor(waiting.poll.follow()) > 0;
     if (isIdle || waiting.poll.isBoot()) {
       waiting.dueSinceMs = Long.MAX_VALUE;
     } else {
@@ -349,9 +363,25 @@ final class Channel {
     return isAnswered;
   }
 
+  /** They go behind the answers, for which followers have less patience. */
+  private void sendHeartbeats(long askedAtMs) {
+    long soonestMs = Long.MAX_VALUE;
+    for (Held waiting : held) {
+      if (waiting.awaitsHeartbeats) {
+        if (waiting.heartbeatDueMs <= askedAtMs) {
+          waiting.poll.heartbeat();
+          waiting.heartbeatDueMs = Rhythm.nextDueMs(waiting.phaseMs, askedAtMs);
+        }
+        soonestMs = Math.min(soonestMs, waiting.heartbeatDueMs);
+      }
+    }
+    heartbeatDueMs = soonestMs;
+  }
+
   /** If all polls turn out idle, the next turns pass them over until the build or they change. */
-  private void serveHeld(Turn turn, Holding now, View view) {
+  private void serveHeld(Turn turn, Holding now, View view, long askedAtMs) {
     held.removeIf(waiting -> serve(turn, waiting));
+    sendHeartbeats(askedAtMs);
     if (turn.idle().size() < held.size()) {
       awaitedAtMs = context.nowMs();
     }

@@ -1,14 +1,16 @@
 package fleetwarm.node.serve;
 
+import static fleetwarm.node.serve.Channel.UNVOUCHED;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import fleetwarm.node.replica.Bookmark;
 import fleetwarm.node.replica.FeedLag;
 import fleetwarm.node.replica.View;
-import fleetwarm.node.serve.Channel.Vouching;
 import fleetwarm.node.store.BuildId;
 import fleetwarm.protocol.Answer.Refused;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Hash;
-import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Onlooker;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +35,6 @@ final class Channels {
 
   /** A node that takes longer to hear from a majority lets its followers look for a better one. */
   private static final long PROMPT_MS = 300;
-
-  /** With more, rounds are a small part of the work, and polls had better be spread. */
-  private static final int FEW_FOLLOWERS = 1_000;
 
   private static final int MAX_CHANNELS = 256;
   private static final long IDLE_MS = 3_600_000;
@@ -53,19 +53,20 @@ final class Channels {
   private final ServingContext context;
   private final Lobby lobby = new Lobby();
   private final Boots boots;
+  private final Rhythm rhythm;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
   private final History history = new History();
   private volatile @Nullable View latest;
-  private volatile long heartbeatDueMs;
-  private volatile boolean hasFewFollowers = true;
+  private long choresDueMs;
 
   Channels(ServingContext context) {
     this.context = context;
     tallies = new TallyCache(context);
     lag = new FeedLag(context::nowMs);
     boots = new Boots(context, lag, lobby, this::boot);
-    heartbeatDueMs = context.nowMs();
+    rhythm = new Rhythm(context.nowMs());
+    choresDueMs = context.nowMs() - BEAT_MS / 2;
   }
 
   Channel of(Hash fingerprint, String asked) {
@@ -73,7 +74,7 @@ final class Channels {
     Channel channel =
         channels.computeIfAbsent(
             new Key(context.shelf().build(fingerprint).id(), cohort),
-            key -> new Channel(context, key.build(), cohort, tallies, lag, this::follow));
+            key -> new Channel(context, key.build(), cohort, tallies, lag, rhythm, this::follow));
     channel.usedAtMs = context.nowMs();
     return channel;
   }
@@ -94,23 +95,15 @@ final class Channels {
       of(poll).expect(poll);
       boots.add(poll);
     } else {
-      boolean isLong = poll.follow().waitMs() >= Heartbeat.LONGEST_WAIT_MS;
-      arrivals.add(isLong && hasFewFollowers ? endedBeforeAHeartbeat(poll) : poll);
+      arrivals.add(rhythm.aligned(poll));
     }
-  }
-
-  /** Its follower's next poll then shares the heartbeat's round between the peers. */
-  private Poll endedBeforeAHeartbeat(Poll poll) {
-    long someEndMs = heartbeatDueMs - 3 * BEAT_MS / 2;
-    long earlierMs = Math.floorMod(poll.deadlineMs() - someEndMs, Heartbeat.INTERVAL_MS);
-    return poll.until(poll.deadlineMs() - earlierMs);
   }
 
   private void boot(View view, List<Poll> polls) {
     for (Poll poll : polls) {
       Channel channel = of(poll);
       if (!channel.boot(poll, view)) {
-        channel.submit(view, List.of(poll), Vouching.FOR_NONE);
+        channel.submit(view, List.of(poll), UNVOUCHED);
       }
     }
   }
@@ -122,19 +115,17 @@ final class Channels {
     for (Poll poll = arrivals.poll(); poll != null; poll = arrivals.poll()) {
       polls.add(poll);
     }
-    boolean isHeartbeatDue = takeHeartbeat();
-    if (isHeartbeatDue) {
-      hasFewFollowers = followers() <= FEW_FOLLOWERS;
+    long askedAtMs = context.nowMs();
+    if (askedAtMs >= choresDueMs) {
+      choresDueMs = Rhythm.nextDueMs(choresDueMs + BEAT_MS / 2, askedAtMs);
+      rhythm.noteFollowers(followers());
       lobby.dropAbandoned();
       onHeartbeat.run();
     }
-    boolean heartbeat = isHeartbeatDue && followers() > 0;
-    if (polls.isEmpty() && !heartbeat) {
-      context.replica().view(view -> deliver(view, List.of(), Vouching.FOR_NONE));
+    if (polls.isEmpty() && channels.values().stream().noneMatch(c -> c.owesAHeartbeat(askedAtMs))) {
+      context.replica().view(view -> deliver(view, List.of(), UNVOUCHED));
       return;
     }
-    Vouching ifPrompt = heartbeat ? Vouching.FOR_ALL : Vouching.FOR_NEW_POLLS;
-    long askedAtMs = context.nowMs();
     Runnable asking = context.begin(Steps.Step.MAJORITY);
     context
         .replica()
@@ -146,7 +137,7 @@ final class Channels {
                 boolean isPrompt = context.nowMs() - askedAtMs <= PROMPT_MS;
                 List<Poll> served =
                     Laggards.holdBack(polls.leave(), view, context, lag, lobby, this::deliverLate);
-                deliver(view, served, isPrompt ? ifPrompt : Vouching.FOR_NONE);
+                deliver(view, served, isPrompt ? askedAtMs : UNVOUCHED);
               } else {
                 // Any answer to a poll passes for complete.
                 refuse(polls, View.UNSURE);
@@ -155,41 +146,36 @@ final class Channels {
             refusal -> refuse(polls, refusal));
   }
 
-  /** It goes by the clock, as the beats of a busy node drift, and followers count heartbeats. */
-  private boolean takeHeartbeat() {
-    long dueMs = heartbeatDueMs;
-    long lateMs = context.nowMs() - dueMs + BEAT_MS / 2;
-    if (lateMs >= 0) {
-      long intervals = 1 + lateMs / Heartbeat.INTERVAL_MS;
-      heartbeatDueMs = dueMs + intervals * Heartbeat.INTERVAL_MS;
-    }
-    return lateMs >= 0;
-  }
-
   private void refuse(Lobby.Party polls, Refused refusal) {
     polls.refuse(refusal);
-    context.replica().view(view -> deliver(view, List.of(), Vouching.FOR_NONE));
+    context.replica().view(view -> deliver(view, List.of(), UNVOUCHED));
   }
 
-  private void deliver(View view, List<Poll> polls, Vouching vouching) {
+  private void deliver(View view, List<Poll> polls, long askedAtMs) {
     latest = view;
     history.note(view, context.nowMs());
-    Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
-    channels.values().forEach(channel -> byChannel.put(channel, new ArrayList<>()));
-    polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
-    byChannel.forEach(
+    Map<Channel, List<Poll>> byChannel = byChannel(polls);
+    BiConsumer<Channel, List<Poll>> submit =
         (channel, its) ->
             channel.submit(
-                view, its, view.lags(channel.build.fingerprint()) ? Vouching.FOR_NONE : vouching));
+                view, its, view.lags(channel.build.fingerprint()) ? UNVOUCHED : askedAtMs);
+    byChannel.forEach(submit);
+    for (Channel channel : channels.values()) {
+      if (!byChannel.containsKey(channel)) {
+        submit.accept(channel, List.of());
+      }
+    }
+  }
+
+  private Map<Channel, List<Poll>> byChannel(List<Poll> polls) {
+    return polls.stream().collect(groupingBy(this::of, LinkedHashMap::new, toList()));
   }
 
   /** The view speaks only for the build of these polls. */
   private void deliverLate(View view, List<Poll> polls) {
     if (view.isComplete()) {
       history.note(view, context.nowMs());
-      Map<Channel, List<Poll>> byChannel = new LinkedHashMap<>();
-      polls.forEach(poll -> byChannel.computeIfAbsent(of(poll), c -> new ArrayList<>()).add(poll));
-      byChannel.forEach((channel, its) -> channel.submit(view, its, Vouching.FOR_NONE));
+      byChannel(polls).forEach((channel, its) -> channel.submit(view, its, UNVOUCHED));
     } else {
       polls.forEach(poll -> poll.reply().answer(View.UNSURE));
     }

@@ -53,7 +53,7 @@ final class PackJob {
           timed.run();
           edition.store(build, reports.cohort, digest, costMs, wasHurried);
         };
-    later(
+    begin(
         () -> {
           int places = context.room().budgets.planPlaces();
           PackPlan plan =
@@ -74,7 +74,7 @@ final class PackJob {
 
   /** Closes the edition if the pack turns out to be of no use. */
   void load(StoredPack pack) {
-    later(
+    begin(
         () -> {
           PackLabel label = edition.beginWith(pack, view);
           if (label != null) {
@@ -89,32 +89,31 @@ final class PackJob {
   /** Goes on after it was stuck. */
   void resume() {
     progress = Progress.MORE;
-    later(() -> {});
+    context.room().presses.goOn(() -> writeSlice(() -> {}), context.presses());
   }
 
-  private void later(Runnable first) {
-    context
-        .presses()
-        .execute(
-            () -> {
-              long startMs = context.nowMs();
-              if (!edition.isClosed()) {
-                first.run();
-              }
-              boolean hurries = isHurried.getAsBoolean();
-              wasHurried |= hurries;
-              Progress made = edition.advance(/* isPack= */ true, hurries);
-              costMs += context.nowMs() - startMs;
-              if (made == Progress.DONE) {
-                whenWhole.run();
-              }
-              if (made == Progress.MORE) {
-                resume();
-              } else {
-                progress = made;
-              }
-              afterSlice.run();
-            });
+  private void begin(Runnable first) {
+    context.room().presses.begin(() -> writeSlice(first), context.presses());
+  }
+
+  private void writeSlice(Runnable first) {
+    long startMs = context.nowMs();
+    if (!edition.isClosed()) {
+      first.run();
+    }
+    boolean hurries = isHurried.getAsBoolean();
+    wasHurried |= hurries;
+    Progress made = edition.advance(/* isPack= */ true, hurries);
+    costMs += context.nowMs() - startMs;
+    if (made == Progress.DONE) {
+      whenWhole.run();
+    }
+    if (made == Progress.MORE) {
+      resume();
+    } else {
+      progress = made;
+    }
+    afterSlice.run();
   }
 
   Progress progress() {

@@ -121,6 +121,11 @@ final class PackScheduler {
     end();
   }
 
+  /** Whether a slice is under way, at whose end the channel is woken. */
+  boolean isWriting() {
+    return running != null && running.progress() == Progress.MORE;
+  }
+
   /** Whether a first pack waits for room. Any thread may ask. */
   boolean isStuck() {
     return isStuck;
@@ -246,8 +251,8 @@ final class PackScheduler {
   }
 
   /**
-   * Gives up a first pack that has hardly begun, if others wait for its permit. A waiting client
-   * asks every node, so several may begin its pack at once, of which it reads one.
+   * Gives up a first pack that has hardly begun, if others wait for its permit or thread. A waiting
+   * client asks every node, so several may begin its pack at once, of which it reads one.
    */
   void makeWay() {
     if (running != null
@@ -255,7 +260,7 @@ final class PackScheduler {
         && running.progress() == Progress.MORE
         && running.edition.bytes() < HARDLY_BEGUN_BYTES
         && !running.edition.isDownloaded()
-        && context.room().permits.areAwaited()) {
+        && (context.room().permits.areAwaited() || context.room().presses.areAwaited())) {
       close();
       editions.prune();
     }

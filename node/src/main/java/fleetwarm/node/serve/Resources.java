@@ -15,6 +15,7 @@ public final class Resources {
   final Spool spool;
   final Tables tables;
   final Permits permits;
+  final Presses presses = new Presses();
 
   private volatile long congestedUntilMs = Long.MIN_VALUE;
 
@@ -45,6 +46,7 @@ public final class Resources {
 
   boolean hasRoomForUnasked(Holding build, long nowMs) {
     return !isCongested(nowMs)
+        && !presses.areAwaited()
         && (!isLarge(build) || permits.areSpare())
         && spool.hasRoom(Spool.Use.LARGE_PACK)
         && spool.surplusFiles() < 0;

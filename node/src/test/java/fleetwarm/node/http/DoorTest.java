@@ -146,6 +146,23 @@ class DoorTest {
     assertThat(next()).isEqualTo("GET /live");
   }
 
+  @Test
+  void starts_theirLineIsSlow_enterNewestFirst() throws Exception {
+    List<String> starts = new ArrayList<>();
+    for (int i = 0; i < Door.STARTS_PER_ROUND + 2; i++) {
+      starts.add(sealed(new Request.Follow(Hash.of(new byte[i]), "", Cursor.START, 0)));
+      call(starts.get(i));
+      if (i < Door.STARTS_PER_ROUND) {
+        assertThat(next()).isEqualTo(starts.get(i));
+      }
+    }
+    awaitTheirReading();
+    TimeUnit.NANOSECONDS.sleep(Door.HEDGED_NS);
+    endOfWork.release();
+
+    assertThat(next()).isEqualTo(starts.get(Door.STARTS_PER_ROUND + 1));
+  }
+
   private String sealed(Request request) {
     byte[] body = new Outgoing(sealer, 0, request).body();
     return Wire.head(Request.PATH, body.length) + new String(body, ISO_8859_1);
