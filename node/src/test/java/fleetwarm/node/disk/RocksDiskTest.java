@@ -441,20 +441,26 @@ class RocksDiskTest {
     LocalCluster.copy(whole, copy);
     Files.write(copy.resolve(file), damaged);
     log.clear();
-    try (RocksDisk disk = new RocksDisk(copy, Runnable::run, log::add, new Waits())) {
+    // On a crowded machine, a start's own half second may end before it has read the tables.
+    try (RocksDisk disk =
+        new RocksDisk(copy, Runnable::run, log::add, new Waits(), 60_000, Headroom.ROOMY_BYTES)) {
       long held =
           IntStream.range(0, 6).filter(key -> disk.contains(new byte[] {(byte) key})).count();
       assertThat(held).as(how).isEqualTo(disk.replacesDamaged() ? 0 : 6);
       assertThat(log.stream().filter(line -> line.startsWith("the store is damaged")))
           .as(how)
           .hasSize(held == 0 ? 1 : 0);
-      assertThat(log)
-          .as(how)
-          .allMatch(
-              line ->
-                  line.matches(
-                      "(?s)(the store is damaged|mending the store: .*[.]sst is damaged).*"));
     }
+    String table = copy.resolve(file).toString();
+    String mending = "mending the store: " + table + " is damaged, so check this disk";
+    List<String> others = new ArrayList<>(log);
+    others.removeIf(line -> line.startsWith("the store is damaged"));
+    if (table.endsWith(".sst") && others.removeIf(mending::equals)) {
+      // A compaction may have met the damage before the start did.
+      others.removeIf(
+          line -> line.startsWith("upkeep of the store failed, and is") && line.contains(table));
+    }
+    assertThat(others).as(how).isEmpty();
   }
 
   private RocksDisk open() throws IOException {
