@@ -16,7 +16,8 @@ def found(offset):
     r.env["FLEETWARM_CACHE"] = ",".join(r.addresses[:3])
     start(r, (0, 1, 2), (0, 1, 2))
     r.ready(0, 1, 2, seconds=90) and r.fill("shop-1", 1) == 50 or broken("nothing was saved")
-    until(lambda: "fleetwarm_node_entries 50" in r.get(0, "/metrics")[1], 30) or broken("node 0 lacks entries")
+    # Saved means on a majority, and only node 0 will survive.
+    until(lambda: r.names(FLEETWARM_CACHE=r.addresses[0]).get("shop-1") == 50, 30) or broken("node 0 lacks the build")
     start(r, (3,), range(4))
     return r
 

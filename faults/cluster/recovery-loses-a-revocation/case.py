@@ -1,7 +1,11 @@
 import shutil
 import time
 
-from rig import FW, Engine, builds, cluster, end, local, main, must, need, ready, spawn
+from rig import FW, Engine, builds, cluster, end, local, main, must, need, ready, spawn, tool, within
+
+
+def is_revoked_at(address):
+    return '"revoked": true' in tool("status", "--json", "--cache", address)[1]
 
 
 def case():
@@ -27,6 +31,7 @@ def case():
     running = Engine(cache).booted()
     need(running("get key good") == "bad, not compiled", "the instance took no code")
     must("revoke", "--timeout", "60s", "--cache", cache, build)
+    need(within(30, lambda: is_revoked_at(addresses[2])), "the survivor lacks the revocation")
     received = running.stat("entries_received")
 
     def stays_revoked(title, restores, *options):
