@@ -12,7 +12,7 @@ jvm="$jvm -cp classes"
 seed Boot 30000000
 plain Boot 5
 
-core=$(sed -n 's/^Cpus_allowed_list:.\([0-9]*\).*/\1/p' /proc/self/status)
+core=$(cut -d ' ' -f 39 /proc/self/stat) # Cases that ran at once would all meet on a fixed one.
 mkfifo input
 : >installs.log
 python3 "$here/hold.py" classes/Unused.class "$core" &

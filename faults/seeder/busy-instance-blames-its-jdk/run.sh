@@ -2,7 +2,7 @@
 # An instance that is chosen to seed while C2 has a long queue gives up after a minute, and says that its JDK is not supported.
 . "$(dirname "$0")/../../lib/common.sh"
 compile classes "$here/Busy.java"
-core=$(sed -n 's/^Cpus_allowed_list:.*[^0-9]\([0-9][0-9]*\)$/\1/p' /proc/self/status)
+core=$(cut -d ' ' -f 39 /proc/self/stat) # Cases that ran at once would all meet on a fixed one.
 
 # start NAME LOG TRAFFIC: one instance on one core.
 start() {
