@@ -22,11 +22,17 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real nodes, with RocksDB and sockets, in the test's own process. */
 public final class LocalCluster implements AutoCloseable {
+  private static final int FIRST_PORT = 20_000;
+  private static final int PORTS = 12_000;
+  private static final AtomicInteger nextPort =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
+
   public final List<String> names;
   public final List<String> log = new CopyOnWriteArrayList<>();
   public FleetKey key = FleetKey.generate();
@@ -43,10 +49,13 @@ public final class LocalCluster implements AutoCloseable {
     nodes = new Node[size];
   }
 
-  /** The first of some free ports in a row, below those that outgoing connections are given. */
+  /**
+   * The first of some free ports in a row, below those that outgoing connections are given. They go
+   * out in turn, since another test's port looks free while its node is down.
+   */
   public static int freePorts(int count) {
     while (true) {
-      int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      int first = FIRST_PORT + nextPort.getAndAdd(count) % PORTS;
       try {
         for (int port = first; port < first + count; port++) {
           new ServerSocket(port).close();

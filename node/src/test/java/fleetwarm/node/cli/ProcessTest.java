@@ -102,8 +102,12 @@ class ProcessTest {
     List<String> command =
         new ArrayList<>(
             List.of("bash", "-c", "ulimit -f " + fileLimit + " && exec \"$@\"", "bash"));
-    command.addAll(fleetwarm("node", "--listen=127.0.0.1:" + port, "--peers=127.0.0.1:" + port));
+    String address = "127.0.0.1:" + port;
+    command.addAll(
+        fleetwarm("node", "--listen=" + address, "--peers=" + address, "--until-input-ends"));
     Process node = new ProcessBuilder(command).start();
+    // Another thread may say "ready" before this one has set up what a signal does.
+    assertThat(node.inputReader(UTF_8).readLine()).isEqualTo(NodeCommand.LISTENING);
     assertThat(node.errorReader(UTF_8).lines().anyMatch(line -> line.endsWith(" - state: ready")))
         .isTrue();
     return node;
@@ -117,6 +121,7 @@ class ProcessTest {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-XX:TieredStopAtLevel=1");
+    command.add("-Dio.netty.machineId=02:00:00:00:00:01"); // Netty warns if there is only loopback.
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(folder.resolve("temp")));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(List.of(args));

@@ -5,7 +5,6 @@ import static fleetwarm.node.TestInstance.OTHER_BUILD;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import fleetwarm.client.CacheClient;
 import fleetwarm.client.Receiver;
@@ -74,9 +73,11 @@ class WarmthTest {
     ending.close();
     cluster.stop(0);
     awaitStatus(title + "2 of 5 instances are warm\n" + reasons);
-    JsonObject json = JsonParser.parseString(status("--json")).getAsJsonObject();
-    assertThat(json.getAsJsonArray("running").toString())
-        .contains("\"warm\":2", "{\"reason\":\"waiting for classes\",\"instances\":2}");
+    // Any one status may miss an instance that is moving to another node.
+    String counts =
+        "\"instances\":5,\"warm\":2,\"cold\":[{\"reason\":\"waiting for classes\",\"instances\":2}";
+    LocalCluster.await(
+        counts, () -> JsonParser.parseString(status("--json")).toString().contains(counts));
   }
 
   @Test
