@@ -12,7 +12,7 @@
 - A release that was pinned before does not hold its new build, which is the only one that its instances can use.
 - A rollback looks like a new release, so `expire` drops the newest one.
 
-**Cause:** a release is its name and the digest in the trait `code`, and that digest has changed its meaning. `Archive.ofCode` now adds the order of the nested archives to each jar with a `Start-Class`, even if there are none. By reading, `Packaging` does the same to an unzipped Boot service with a `classpath.idx`, and to Quarkus with its index.
+**Cause:** a release is its name and the digest in the trait `code`, and that digest has changed its meaning. `Archive.ofCode` now adds the order of the nested archives to each jar with a `Start-Class`, even if there are none. `Packaging` does the same to an unzipped Boot service with a `classpath.idx`, and to Quarkus with its index. The revocation was lost in one trial of each of those layouts.
 
 **Seen:** all three forms 2 of 2. The controls, with a plain jar, pass.
 

@@ -1,0 +1,49 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from rig import Rig, broken, until
+
+NAME = "pay-1.4.2"
+r = Rig(sys.argv[1], nodes=1)
+r.up()
+
+
+def jdk_tool(name, *words):
+    command = [f"{os.environ['JAVA_HOME']}/bin/{name}", "-J-XX:TieredStopAtLevel=1", *words]
+    subprocess.run(command, cwd=r.work).returncode and broken(name + " failed")
+
+
+def with_code():
+    return {build["fingerprint"]: build for build in r.status()["builds"] if build["entries"]}
+
+
+def is_revoked(title, collector, **java):
+    """Of the build that a seeder of the release adds."""
+    before = with_code().keys()
+    words = "java", "--seed", "--name", NAME, "--", collector, *r.build(1)[1:], "600000"
+    seeder = r.spawn("seeder", *words, **java)
+    (added,) = until(lambda: with_code().keys() - before, 120, 0.5) or broken("nothing was saved: " + r.log("seeder"))
+    seeder.kill()
+    revoked = with_code()[added]["revoked"]
+    print(f"== {title}\ngot:      its build is {'revoked' if revoked else 'served'}")
+    return revoked
+
+
+def linked(folder, *more):
+    modules = ",".join(["java.instrument", "java.management", "jdk.unsupported", *more])
+    jdk_tool("jlink", "-p", "module", "--add-modules", modules, "--output", folder)
+    return {"JAVA_HOME": f"{r.work}/{folder}"}
+
+
+Path(r.work, "module-info.java").write_text("module com.vendor.tooling { exports tooling; }")
+Path(r.work, "Tool.java").write_text("package tooling; public class Tool {}")
+jdk_tool("javac", "-d", "module", "module-info.java", "Tool.java")
+
+is_revoked("the release's first build", "-XX:+UseSerialGC") and broken("it is revoked already")
+r.run("revoke", NAME, "--expect", "0")[0] == 0 or broken("revoke failed")
+print(f"expected: after 'revoke {NAME}', each later build is revoked")
+is_revoked("control: a JDK of the usual modules", "-XX:+UseG1GC", **linked("usual")) or broken("the control failed")
+vendors = linked("vendors", "com.vendor.tooling")
+sys.exit(int(not is_revoked("a JDK with one more, which the service never uses", "-XX:+UseG1GC", **vendors)))
