@@ -8,7 +8,7 @@
 
 **Fix.** If a connection ends after its answer has brought a segment, the follower asks the same node again, which goes on from that segment. It leaves as before if that node stalls, fails, or has started over twice in a row.
 
-Positions in the middle of an answer would also work across nodes. A position speaks of every member's log, and a node knows its peers' positions only for whole views, so that needs a new index. It was not built, and `client/broken-download-starts-over` stays open.
+Positions in the middle of an answer would also work across nodes. A position speaks of every member's log, and a node knows its peers' positions only for whole views, so that needs a new index. It was not built. A follower now [tells the next node what it has](../the-rest-of-a-download.md).
 
 **Cost.** A node that dies in the middle of an answer is called once more.
 

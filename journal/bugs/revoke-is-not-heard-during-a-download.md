@@ -8,6 +8,6 @@
 
 **Fix.** Once an answer has taken a second, `RevocationWatch` asks beside it every second.
 
-**Cost.** A thread, a connection and a request a second during such a download. Through a relay it starts only between two segments.
+**Cost.** A thread, a connection and a request a second during such a download. Through a relay it [at first started only between two segments](relay-holds-up-a-revocation.md).
 
 **Test.** `FollowingTest`, and over sockets `faults/client/revoke-is-not-heard-during-a-download`.

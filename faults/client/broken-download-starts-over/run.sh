@@ -1,5 +1,5 @@
 #!/bin/sh
-# A download that breaks starts over, at a node whose pack differs.
+# A download that breaks must not start over, even at a node whose pack differs.
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/clients/embed.sh"
 compile classes -cp "$api" "$here/../../lib/clients/Keyed.java" "$here/../slow-download-starts-over-for-ever/Engine.java" "$here/Grow.java"

@@ -161,6 +161,10 @@ public final class Call implements Runnable {
     return Objects.requireNonNull(connection).isNodeFull();
   }
 
+  boolean takesVariants() {
+    return outgoing != null && outgoing.takesVariants();
+  }
+
   /** After {@link Stage#ANSWERED}: what is lacking of the response. */
   long bodyLeft() {
     return frames == null ? 0 : frames.bodyLeft();

@@ -15,11 +15,15 @@ final class Detour {
 
   private static final int SEGMENT_MS = 1_000;
 
+  private static final int LOOK_UP_MS = 50;
+
   private final Link node;
+  private final Runnable meanwhile;
   private final Socket socket = Sockets.current().tcp();
   private @Nullable Connection connection;
 
-  Detour(Link node) throws IOException {
+  Detour(Link node, Runnable meanwhile) throws IOException {
+    this.meanwhile = meanwhile;
     this.node = node;
   }
 
@@ -39,8 +43,12 @@ final class Detour {
       }
       open.get(node.address, Relaying.PATH + Relaying.hex(nonce), "Accept: */*");
       Frames frames = new Frames(open);
-      if (open.readHead(Clock.earlier(Clock.after(HEAD_MS), deadlineNs)) == Connection.HTTP_OK
-          && frames.poll(Clock.earlier(Clock.after(SEGMENT_MS), deadlineNs))
+      long headNs = Clock.earlier(Clock.after(HEAD_MS), deadlineNs);
+      while (!open.awaitResponse(soon(headNs)) && Clock.msUntil(headNs) > 0) {
+        meanwhile.run();
+      }
+      if (open.readHead(headNs) == Connection.HTTP_OK
+          && isWhole(frames, Clock.earlier(Clock.after(SEGMENT_MS), deadlineNs))
           && frames.bodyLeft() == 0) {
         return frames;
       }
@@ -48,6 +56,20 @@ final class Detour {
       // Another node is asked, whatever the cause.
     }
     throw new RelayLink.NodeFailed();
+  }
+
+  private boolean isWhole(Frames frames, long deadlineNs) throws IOException {
+    while (!frames.poll(soon(deadlineNs))) {
+      if (Clock.msUntil(deadlineNs) == 0) {
+        return false;
+      }
+      meanwhile.run();
+    }
+    return true;
+  }
+
+  private static long soon(long deadlineNs) {
+    return Clock.earlier(Clock.after(LOOK_UP_MS), deadlineNs);
   }
 
   void close() {

@@ -144,6 +144,12 @@ final class Download {
     return segments;
   }
 
+  /** Whether it is worth giving up for an answer that leaves out what has come before. */
+  boolean canBeShortened() {
+    // A relay's segments are shared, and cost the nodes nothing.
+    return exchange().takesVariants && segmentsLeft >= Arrivals.WORTH_A_REQUEST && bodyLeft > 0;
+  }
+
   /** Makes trials longer, as all nodes' links may be full. */
   void expectAHerd() {
     tickNs = Math.max(tickNs, 2 * TICK_NS);

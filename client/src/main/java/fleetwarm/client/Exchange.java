@@ -39,6 +39,9 @@ public class Exchange {
   /** Whether the node has no room to keep this client's connection. */
   public boolean isNodeFull;
 
+  /** Whether the node, having answered, can be told which variants to leave out. */
+  public boolean takesVariants;
+
   /** How long the node has asked to be left alone, in a refusal. */
   public int delayMs;
 

@@ -26,7 +26,7 @@ final class Follower implements Runnable {
     following =
         new Following(config, shared, network.newBudget(), nodes, Chance.RANDOM, System.nanoTime());
     Address relayAt = config.approach().relay();
-    relay = relayAt == null ? null : new RelayReader(relayAt, network, shared.inbox);
+    relay = relayAt == null ? null : new RelayReader(relayAt, network, shared.inbox, new Aside());
   }
 
   void close() {
@@ -94,6 +94,15 @@ final class Follower implements Runnable {
       SocketNodes others = new SocketNodes(links.all());
       following.turnTo(others, others.links.get(0).place.equals(used), System.nanoTime());
       nodes = others;
+    }
+  }
+
+  /** A read from a relay blocks for a whole segment, and must not keep a revocation waiting. */
+  private final class Aside implements Runnable {
+    @Override
+    public void run() {
+      nodes.lookAside();
+      following.stepAside(System.nanoTime());
     }
   }
 }

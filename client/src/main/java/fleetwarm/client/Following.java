@@ -10,6 +10,7 @@ import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
+import fleetwarm.protocol.Variants;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,11 @@ public final class Following {
   private long resumeNs;
   private long returnNs;
   private byte[] position = Cursor.START.position();
+  private Arrivals arrivals = new Arrivals();
+
+  /** What the present or the next request asks to leave out. */
+  private Variants had = Variants.NONE;
+
   private String toldState = "";
   private int failures;
   private int emptyAnswers;
@@ -182,6 +188,11 @@ public final class Following {
     return side.step(nodes, download, hasCaughtUp, wakeNs, nowNs);
   }
 
+  /** Steps only the side polls, while the driver is in the middle of a segment. */
+  void stepAside(long nowNs) {
+    var unused = side.step(nodes, download, hasCaughtUp, nowNs, nowNs);
+  }
+
   /** Turns to the next node, after a step has thrown. */
   void recover(long nowNs) {
     nodes.keepOnly(null);
@@ -233,7 +244,7 @@ public final class Following {
   }
 
   private Request request(int waitMs) {
-    Cursor cursor = new Cursor(reader.chain(), position);
+    Cursor cursor = new Cursor(reader.chain(), position, had);
     return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs, toldState);
   }
 
@@ -273,7 +284,7 @@ public final class Following {
     } else if (inbox.isRevoked() && from.hasBegun()) {
       heedRevocation(event, nowNs);
     } else if (event == Event.SEGMENT) {
-      deliver(from, from.segment());
+      deliver(from, from.segment(), nowNs);
     } else if (event == Event.MOVED) {
       nodes.keepOnly(null);
       movedForSpeed = true;
@@ -290,17 +301,27 @@ public final class Following {
     }
   }
 
-  private void deliver(Download from, Segment segment) {
+  private void deliver(Download from, Segment segment, long nowNs) {
     if (movedForSpeed && segment.previous() == 0 && reader.chain() != 0) {
       from.startedOver();
     }
     if (from.segments() == 1) {
-      hasMadeHeadway = !resumes || segment.previous() != 0;
+      hasMadeHeadway = !resumes || segment.previous() != 0 || !had.isEmpty();
+      if (segment.previous() == 0) {
+        arrivals.beginChain(node, !had.isEmpty());
+      }
     }
     List<Received> entries = reader.read(segment, shared.lends);
     inbox.leave(reader.takeLeft());
     (meters.bootNs == 0 ? meters.packBytes : meters.feedBytes).addAndGet(segment.bytes());
     inbox.deliver(entries);
+    if (arrivals.add(entries) && from.canBeShortened()) {
+      nodes.keepOnly(null);
+      disconnect(0, 0, nowNs);
+      resumes = true;
+      had = arrivals.distinct();
+      reader.leaveChain(had);
+    }
   }
 
   private void finish(Answer.Segments head, boolean isNodeFull, long nowNs) {
@@ -318,6 +339,7 @@ public final class Following {
     if (isBooting()) {
       return; // A large pack comes in several answers.
     }
+    arrivals = new Arrivals();
     inbox.booted();
     // The others are spread over all nodes.
     int crowd = (int) Math.min(1 + (head.crowd() - 1L) * nodes.size(), Integer.MAX_VALUE);
@@ -379,6 +401,7 @@ public final class Following {
 
   private void pauseUntil(long untilNs) {
     resumes = false;
+    had = Variants.NONE;
     download = null;
     resumeNs = untilNs;
   }

@@ -62,6 +62,7 @@ final class RelayLink {
 
   private final Address address;
   private final Route route;
+  private final Runnable meanwhile;
   private Shortcut shortcut = new Shortcut();
   private volatile @Nullable Socket socket;
   private volatile @Nullable String target;
@@ -84,7 +85,9 @@ final class RelayLink {
   private long nodeLeftNs;
   private long nodeAllowanceNs;
 
-  RelayLink(Address address, Resolver resolver) {
+  /** It runs {@code meanwhile} often in each long wait, on the thread that waits. */
+  RelayLink(Address address, Resolver resolver, Runnable meanwhile) {
+    this.meanwhile = meanwhile;
     this.address = address;
     route = new Route(resolver, address.host());
     target = Resolver.isLiteral(address.host()) ? address.host() : null;
@@ -200,7 +203,7 @@ final class RelayLink {
 
   private Detour detourTo(Link node) throws IOException {
     Detour way = detour;
-    detour = way = way != null ? way : new Detour(node);
+    detour = way = way != null ? way : new Detour(node, meanwhile);
     return way;
   }
 
@@ -253,6 +256,7 @@ final class RelayLink {
       if (direct != null) {
         return direct;
       }
+      meanwhile.run();
       startNs = System.nanoTime();
     }
     if (status == HTTP_BAD_GATEWAY) {

@@ -25,8 +25,8 @@ final class RelayReader {
   private int nodesFailed;
   private volatile boolean closed;
 
-  RelayReader(Address address, Network network, Inbox inbox) {
-    relay = new RelayLink(address, network.resolver);
+  RelayReader(Address address, Network network, Inbox inbox, Runnable meanwhile) {
+    relay = new RelayLink(address, network.resolver, meanwhile);
     this.inbox = inbox;
     meters = network.meters;
   }

@@ -77,6 +77,7 @@ final class SocketExchange extends Exchange {
 
   private void noteProgress() {
     head = call.answer();
+    takesVariants = call.takesVariants();
     bodyLeft = call.bodyLeft();
     frameLeft = bodyLeft == 0 ? 0 : call.frames().frameLeft();
   }

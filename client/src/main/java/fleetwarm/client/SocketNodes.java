@@ -98,6 +98,10 @@ final class SocketNodes implements Nodes {
         exchange.look();
       }
     }
+    lookAside();
+  }
+
+  void lookAside() {
     if (side != null) {
       side.look();
     }

@@ -1,11 +1,13 @@
 package fleetwarm.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,14 +27,8 @@ class RelayLinkTest extends Fixture {
   @BeforeEach
   void start() throws IOException {
     closing(() -> pause.complete(true));
-    Resolver resolver = new Resolver();
-    Address nodeAt = serve(FROM_THE_NODE, () -> {});
-    node =
-        new Network(List.of(nodeAt), key, Approach.ANY, resolver, new Meters(), 100)
-            .newLinks()
-            .get(0);
-    node.target = nodeAt.host();
-    relay = new RelayLink(serve(FROM_THE_RELAY, () -> pause.join()), resolver);
+    node = linkTo(serve(FROM_THE_NODE, () -> {}));
+    relay = new RelayLink(serve(FROM_THE_RELAY, () -> pause.join()), new Resolver(), () -> {});
     closing(relay::end);
   }
 
@@ -46,6 +42,61 @@ class RelayLinkTest extends Fixture {
     relay.begin(/* mayBeAHerd= */ false, 0);
 
     assertThatThrownBy(this::fetch).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Test
+  void fetch_relayWaitsForItsNode_letsTheFollowerWorkMeanwhile() throws Exception {
+    ServerSocket door = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    closing(door::close);
+    CompletableFuture<Boolean> worked = new CompletableFuture<>();
+    Threads.start("test", () -> sendHeartbeats(door));
+    Address at = new Address("127.0.0.1", door.getLocalPort());
+    relay = new RelayLink(at, new Resolver(), () -> worked.complete(true));
+
+    eventually(() -> worksDuringAFetch(worked));
+  }
+
+  @Test
+  void fetch_nodeIsSlowOnADetour_letsTheFollowerWorkMeanwhile() throws Exception {
+    CompletableFuture<Boolean> worked = new CompletableFuture<>();
+    node = linkTo(serve(FROM_THE_NODE, () -> pause.join()));
+    relay =
+        new RelayLink(
+            serve(FROM_THE_RELAY, () -> pause.join()), new Resolver(), () -> worked.complete(true));
+
+    eventually(() -> worksDuringAFetch(worked));
+  }
+
+  private boolean worksDuringAFetch(CompletableFuture<Boolean> worked) {
+    relay.begin(/* mayBeAHerd= */ true, 0);
+    try {
+      fetch();
+    } catch (IOException late) {
+      relay.shun(late);
+    }
+    relay.end();
+    return worked.isDone();
+  }
+
+  private static void sendHeartbeats(ServerSocket door) {
+    while (!door.isClosed()) {
+      try (var caller = door.accept()) {
+        for (; !door.isClosed(); Threads.sleep(25)) {
+          caller.getOutputStream().write("HTTP/1.1 102 Processing\r\n\r\n".getBytes(US_ASCII));
+        }
+      } catch (IOException hungUp) {
+        // It may call again.
+      }
+    }
+  }
+
+  private Link linkTo(Address at) {
+    Link link =
+        new Network(List.of(at), key, Approach.ANY, new Resolver(), new Meters(), 100)
+            .newLinks()
+            .get(0);
+    link.target = at.host();
+    return link;
   }
 
   /** False if a busy machine has made either server seem dead. */

@@ -10,9 +10,14 @@ import fleetwarm.codec.ByteWriter;
  *     catalog; 0 before the first
  * @param position which of the build's entries the last whole answer accounted for, in a form that
  *     only nodes understand; empty before the first
+ * @param had what has come since that position, if a node is to leave it out
  */
-public record Cursor(long chain, byte[] position) {
+public record Cursor(long chain, byte[] position, Variants had) {
   public static final Cursor START = new Cursor(0, new byte[0]);
+
+  public Cursor(long chain, byte[] position) {
+    this(chain, position, Variants.NONE);
+  }
 
   /**
    * For a feed beside a pack, which has no position yet: it asks for what the node has got in the

@@ -119,7 +119,7 @@ public final class Incoming {
 
   /** Whether the client is of 5a990681 or earlier. A node must refuse it. */
   public boolean isTooOld() {
-    return Sealer.revision(body) < Sealer.REVISION;
+    return Sealer.revision(body) < Sealer.OLDEST_REVISION;
   }
 
   /** The body of the response. */

@@ -19,6 +19,8 @@ public final class Outgoing {
 
   private volatile @Nullable Sender sender;
 
+  private volatile boolean takesVariants;
+
   public Outgoing(Sealer sealer, int key, Request request) {
     ByteWriter out = new ByteWriter();
     DerivedKey derived = sealer.derived(key);
@@ -48,6 +50,7 @@ public final class Outgoing {
         derived == null
             ? Conversation.CACHE.openAnswer(sealer, body, frame)
             : derived.own().answers().open(Hash.of(body).bytes(), frame);
+    takesVariants = Sealer.revision(frame) > Sealer.OLDEST_REVISION;
     ByteReader in = new ByteReader(plain);
     if (takes(Incoming.SENDER_FOLLOWS, plain, in)) {
       sender = Sender.read(in);
@@ -65,6 +68,11 @@ public final class Outgoing {
   /** Whose the opened answer is. A node of an earlier release does not say. */
   public @Nullable Sender sender() {
     return sender;
+  }
+
+  /** Whether the node whose answer is open can read {@link Cursor#had}. */
+  public boolean takesVariants() {
+    return takesVariants;
   }
 
   /** Opens a later frame, which {@link Answer.Segments} announced under this nonce. */

@@ -105,19 +105,23 @@ public sealed interface Request {
     }
 
     static Follow read(ByteReader in) {
-      return new Follow(
-          Hash.read(in),
-          Fields.readCohort(in),
-          new Cursor(in.unsigned(), Fields.readPosition(in)),
-          in.below(Heartbeat.LONGEST_WAIT_MS + 1),
-          in.remaining() == 0 ? "" : Phrase.of(in.string()));
+      Hash fingerprint = Hash.read(in);
+      String cohort = Fields.readCohort(in);
+      long chain = in.unsigned();
+      byte[] position = Fields.readPosition(in);
+      int waitMs = in.below(Heartbeat.LONGEST_WAIT_MS + 1);
+      String state = in.remaining() == 0 ? "" : Phrase.of(in.string());
+      Variants had = in.remaining() == 0 ? Variants.NONE : Variants.read(in);
+      return new Follow(fingerprint, cohort, new Cursor(chain, position, had), waitMs, state);
     }
 
     @Override
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
       out.string(cohort).unsigned(cursor.chain()).bytes(cursor.position()).unsigned(waitMs);
-      if (!state.isEmpty()) {
+      if (!cursor.had().isEmpty()) {
+        cursor.had().write(out.string(state));
+      } else if (!state.isEmpty()) {
         out.string(state);
       }
     }

@@ -24,9 +24,11 @@ public final class Sealer {
   /**
    * Tells a node which answers the sender can read. It stands in the nonce, where it is
    * authenticated and a node of an earlier release overlooks it. Releases up to ad5bf258 have 0,
-   * and 5a990681 has 1.
+   * 5a990681 has 1, and 160ad050 has 2. In an answer it tells which requests the node can read.
    */
-  static final long REVISION = 2;
+  static final long REVISION = 3;
+
+  static final int OLDEST_REVISION = 2;
 
   private static final long FIRST_NS = System.nanoTime();
 
@@ -212,7 +214,7 @@ public final class Sealer {
     return Arrays.copyOfRange(frame, NONCE_AT, HEADER_BYTES);
   }
 
-  /** The {@link #REVISION} of whoever sealed a request. */
+  /** The {@link #REVISION} of whoever sealed a frame. */
   static int revision(byte[] frame) {
     return frame[HEADER_BYTES - Long.BYTES] & 0xFF;
   }

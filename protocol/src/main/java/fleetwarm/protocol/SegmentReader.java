@@ -50,6 +50,11 @@ public final class SegmentReader {
     return chain;
   }
 
+  /** Gives its chain up for one that leaves these variants out. */
+  public void leaveChain(Variants had) {
+    chain = had.chain();
+  }
+
   /**
    * Returns a segment's entries. A new chain may start at any time.
    *

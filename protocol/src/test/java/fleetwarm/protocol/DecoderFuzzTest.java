@@ -38,6 +38,8 @@ class DecoderFuzzTest {
         List.of(
             new Request.Publish(BUILD, 2, List.of(entry), chunks),
             new Request.Follow(BUILD, "mix", new Cursor(-1, new byte[] {1, 2}), 500),
+            new Request.Follow(
+                BUILD, "", new Cursor(1, new byte[0], Variants.of(new long[] {-4, 9}, 2)), 0),
             new Request.FetchRoutine(BUILD, "f", "mix", 16),
             new Request.FetchName(BUILD, entry.name()),
             new Request.Report(BUILD, "mix", List.of(new Request.Outcome(-3, true))),

@@ -10,6 +10,7 @@ import fleetwarm.protocol.PartChunk;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter;
 import fleetwarm.protocol.SegmentWriter.Effort;
+import fleetwarm.protocol.Variants;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ChainWriter {
 
   private final ServingContext context;
   private final BuildId build;
+  private volatile Variants leftOut = Variants.NONE;
   private long chain;
   private long sliceBytes;
   private @Nullable Entry lastWithinTheLimit;
@@ -45,6 +47,18 @@ final class ChainWriter {
     chain = itsChain;
   }
 
+  /**
+   * Call it first. No other chain has the same values, so no other follower takes it for its own.
+   */
+  void leaveOut(Variants had) {
+    leftOut = had;
+    chain = had.chain();
+  }
+
+  Variants leftOut() {
+    return leftOut;
+  }
+
   /** Takes the next slice of the names. */
   List<Segment> write(Iterator<Hash> names, Effort effort) {
     Budgets budgets = context.room().budgets;
@@ -56,7 +70,7 @@ final class ChainWriter {
     do {
       Entry entry = context.shelf().entry(build, names.next());
       sliceBytes += entry == null ? Hash.BYTES : entry.encoded().length;
-      if (entry != null && !Note.holdsProfiles(entry)) {
+      if (entry != null && !Note.holdsProfiles(entry) && !isLeftOut(entry)) {
         add(entry, writer);
       }
     } while (names.hasNext() && sliceBytes < budgets.sliceBytes() && writer.heapBytes() < mostHeld);
@@ -64,6 +78,10 @@ final class ChainWriter {
     segments.forEach(segment -> chain = segment.chain());
     context.room().tables.keep(this, writer);
     return segments;
+  }
+
+  private boolean isLeftOut(Entry entry) {
+    return !leftOut.isEmpty() && leftOut.contains(entry.variant());
   }
 
   private void add(Entry entry, SegmentWriter writer) {

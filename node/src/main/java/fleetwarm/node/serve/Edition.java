@@ -10,6 +10,7 @@ import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.SealedSegment;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentWriter.Effort;
+import fleetwarm.protocol.Variants;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -102,12 +103,22 @@ final class Edition {
     state = new State(0, 0, from, Cursor.START.position(), context.nowMs());
   }
 
+  /** Makes it one for followers who have these variants already. Call it first. */
+  synchronized Edition without(Variants had) {
+    writer.leaveOut(had);
+    return this;
+  }
+
+  Variants leftOut() {
+    return writer.leftOut();
+  }
+
   /**
    * The plan must have been made after the view was taken. A pack that is to be {@linkplain #store
    * stored} needs a draft.
    */
   synchronized void beginPack(PackPlan plan, View view, @Nullable Path itsDraft) {
-    draft = itsDraft;
+    draft = leftOut().isEmpty() ? itsDraft : null;
     long rest = plan.hasEveryRoutine() ? view.end() : 0;
     whole = Need.allAfter(plan.hasEveryEntry() ? 0 : rest);
     errand =
@@ -358,7 +369,7 @@ final class Edition {
 
   /** An estimate of the heap that its list of segments holds. */
   long heapBytes() {
-    return (long) HEAP_BYTES_PER_FRAME * state.segments();
+    return (long) HEAP_BYTES_PER_FRAME * state.segments() + (long) Long.BYTES * leftOut().size();
   }
 
   boolean isClosed() {

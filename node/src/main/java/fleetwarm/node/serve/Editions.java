@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.Need;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.store.BuildId;
+import fleetwarm.protocol.Variants;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -136,6 +137,7 @@ final class Editions {
         use(
             side ->
                 !side.edition.hasPack
+                    && side.edition.leftOut().isEmpty()
                     && side.edition.meets(need)
                     && recordsAfter(side.edition.from, view) <= 2 * records);
     if (joined != null) {
@@ -155,6 +157,19 @@ final class Editions {
     return joined != null ? joined : addSide(new Edition(context, build, need));
   }
 
+  /**
+   * One that leaves out most of what a follower has had, and nothing else. Those who come from one
+   * node have read the same segments, and so a crowd of them needs few.
+   */
+  @Nullable Edition without(Variants had, Predicate<Edition> fits) {
+    return use(
+        side ->
+            2 * side.edition.leftOut().size() > had.size()
+                && !side.edition.isClosed()
+                && fits.test(side.edition)
+                && had.containsAll(side.edition.leftOut()));
+  }
+
   private int recordsAfter(long record, View view) {
     return context.shelf().sequences(build, record, view.end(), COUNTED_RECORDS).size();
   }
@@ -166,7 +181,10 @@ final class Editions {
   }
 
   private static boolean takesNewcomers(Side side, Need need) {
-    return !side.edition.hasPack && !side.isSuperseded && side.edition.meets(need);
+    return !side.edition.hasPack
+        && side.edition.leftOut().isEmpty()
+        && !side.isSuperseded
+        && side.edition.meets(need);
   }
 
   /** The size of an edition that is still being written tells nothing. */
@@ -185,7 +203,8 @@ final class Editions {
     return null;
   }
 
-  private @Nullable Edition addSide(Edition edition) {
+  /** Returns null if there is no place for it. */
+  @Nullable Edition addSide(Edition edition) {
     if (sides.size() == MAX_SIDE_EDITIONS) {
       sides.stream()
           .filter(side -> side.edition.state().isWhole())

@@ -3,6 +3,7 @@ package fleetwarm.node.serve;
 import fleetwarm.node.replica.View;
 import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
+import fleetwarm.protocol.Variants;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -52,6 +53,7 @@ final class PackScheduler {
   private final Queue<StoredPack> unloaded = new ArrayDeque<>();
 
   private @Nullable PackJob running;
+  private @Nullable PackJob rest;
   private volatile boolean isStuck;
   private Basis begun = new Basis(0, 0);
   private Basis last = begun;
@@ -77,6 +79,9 @@ final class PackScheduler {
 
   /** How the edition is getting on if its job is running, while nobody else may extend it. */
   @Nullable Progress progressOf(Edition edition) {
+    if (rest != null && rest.edition.equals(edition) && rest.progress() == Progress.MORE) {
+      return Progress.MORE;
+    }
     return running != null && running.edition.equals(edition) ? running.progress() : null;
   }
 
@@ -228,6 +233,26 @@ final class PackScheduler {
     } else {
       running.start(reports, isFirst || wasHurried ? plan -> false : needlessFor(build));
     }
+  }
+
+  /**
+   * Begins a pack for followers whose download has broken at another one. Returns null if the last
+   * such pack is under way, or other work has no room: they then read the present one.
+   */
+  @Nullable Edition startWithout(Variants had, Holding build, View view) {
+    if ((rest != null && rest.progress() == Progress.MORE)
+        || context.room().permits.areAwaited()
+        || !context.room().spool.hasFilesLeft()
+        || !context.hasRoom(build.id(), /* forPack= */ true)) {
+      return null;
+    }
+    PackJob job = new PackJob(context, build, view, () -> false, afterSlice);
+    Edition added = editions.addSide(job.edition.without(had));
+    if (added != null) {
+      rest = job;
+      job.start(reports, plan -> false);
+    }
+    return added;
   }
 
   /** What a build has gained since its pack follows that pack anyway. */

@@ -5,6 +5,7 @@ import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request.Follow;
+import fleetwarm.protocol.Variants;
 import java.util.List;
 
 /**
@@ -43,6 +44,10 @@ record Poll(Follow follow, Bookmark bookmark, long deadlineMs, Reply reply, bool
 
   long chain() {
     return follow.cursor().chain();
+  }
+
+  Variants had() {
+    return follow.cursor().had();
   }
 
   void heartbeat() {

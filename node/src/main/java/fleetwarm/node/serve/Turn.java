@@ -6,6 +6,7 @@ import fleetwarm.node.serve.Edition.Progress;
 import fleetwarm.node.store.Holding;
 import fleetwarm.protocol.Answer.Reason;
 import fleetwarm.protocol.Answer.Refused;
+import fleetwarm.protocol.Variants;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,7 +70,7 @@ final class Turn {
   }
 
   private boolean boot(Poll poll, long needed) {
-    Edition begun = editions.begun(poll.chain());
+    Edition begun = poll.had().isEmpty() ? editions.begun(poll.chain()) : restOfAPack(poll.had());
     Edition pack = begun != null ? begun : pack();
     if (pack == null) {
       return false;
@@ -86,6 +87,18 @@ final class Turn {
     int limit = context.room().budgets.answerSegments();
     return (!mayBeAhead && (isStale ? poll.partial() : poll).send(pack, state, limit, crowd))
         || refuseIfStuck(poll, progress);
+  }
+
+  private @Nullable Edition restOfAPack(Variants had) {
+    Edition rest = editions.without(had, edition -> edition.hasPack);
+    return rest != null ? rest : scheduler.startWithout(had, build, view);
+  }
+
+  private @Nullable Edition restOfAFeed(Variants had, Need need) {
+    Edition rest = editions.without(had, edition -> !edition.hasPack && edition.meets(need));
+    return rest != null
+        ? rest
+        : editions.addSide(new Edition(context, build.id(), need).without(had));
   }
 
   private boolean feed(Poll poll, long needed) {
@@ -107,7 +120,9 @@ final class Turn {
       poll.reply().answer(LAGGED);
       return true;
     }
-    if (edition == null) {
+    if (edition == null && !poll.had().isEmpty()) {
+      edition = restOfAFeed(poll.had(), need);
+    } else if (edition == null) {
       Edition pack = editions.current();
       boolean startsOver = (poll.chain() == 0 || reached == 0) && !poll.isBesideAPack();
       boolean packWillDo = startsOver && need.gaps().isEmpty() && pack != null && pack.meets(need);

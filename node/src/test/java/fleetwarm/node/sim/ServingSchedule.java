@@ -24,13 +24,14 @@ final class ServingSchedule implements AutoCloseable {
   private static final long RETIRE_STEP_MS = 200;
 
   /** What happened, to show that the schedules are not idle. */
-  record Totals(long saved, long segments, long completeAnswers, long heartbeats) {
+  record Totals(long saved, long segments, long completeAnswers, long heartbeats, long rests) {
     Totals plus(Totals other) {
       return new Totals(
           saved + other.saved,
           segments + other.segments,
           completeAnswers + other.completeAnswers,
-          heartbeats + other.heartbeats);
+          heartbeats + other.heartbeats,
+          rests + other.rests);
     }
   }
 
@@ -104,7 +105,8 @@ final class ServingSchedule implements AutoCloseable {
         canary.saved.size(),
         followers.stream().mapToLong(follower -> follower.segments).sum(),
         followers.stream().mapToLong(follower -> follower.instance.completeAnswers).sum(),
-        followers.stream().mapToLong(follower -> follower.heartbeats).sum());
+        followers.stream().mapToLong(follower -> follower.heartbeats).sum(),
+        followers.stream().mapToLong(follower -> follower.rests).sum());
   }
 
   /** The same faults, while an operator revokes the build, and another retires it. */

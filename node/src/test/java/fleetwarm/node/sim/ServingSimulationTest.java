@@ -43,6 +43,7 @@ class ServingSimulationTest {
     System.out.println("simulated serving in " + SCHEDULES + " schedules: " + totals);
     assertThat(totals.completeAnswers()).isGreaterThan(SCHEDULES);
     assertThat(totals.heartbeats()).isGreaterThan(SCHEDULES);
+    assertThat(totals.rests()).isGreaterThanOrEqualTo(SCHEDULES / 10);
   }
 
   @Test

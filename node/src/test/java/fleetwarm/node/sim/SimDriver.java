@@ -53,6 +53,9 @@ final class SimDriver {
   int segments;
   int heartbeats;
 
+  /** Requests that have told what to leave out. */
+  int rests;
+
   private final ServingSchedule schedule;
   private final World world;
   private final Bug bug;
@@ -176,6 +179,8 @@ final class SimDriver {
 
     Call(Request.Follow follow, int silenceMs, long deadlineNs) {
       this.follow = follow;
+      takesVariants = true;
+      rests += follow.cursor().had().isEmpty() ? 0 : 1;
       this.silenceMs = roughly(0.3) ? 1 + (int) world.skewed(silenceMs) : silenceMs;
       this.deadlineNs = deadlineNs;
       asked = instance.ask(follow);

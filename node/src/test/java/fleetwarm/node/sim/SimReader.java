@@ -9,6 +9,7 @@ import fleetwarm.protocol.Received;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Segment;
 import fleetwarm.protocol.SegmentReader;
+import fleetwarm.protocol.Variants;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class SimReader {
   private final SegmentReader reader = new SegmentReader(BUILD);
   private final Set<Long> variants = new HashSet<>();
   private byte[] position = Cursor.START.position();
+  private Variants had = Variants.NONE;
 
   SimReader(SimCluster cluster, SimNode node) {
     this.cluster = cluster;
@@ -47,6 +49,14 @@ final class SimReader {
     poll();
   }
 
+  /** The same, and it tells what it has had. */
+  void resumeWithout() {
+    long[] all = variants.stream().mapToLong(Long::longValue).toArray();
+    had = Variants.of(all, all.length);
+    reader.leaveChain(had);
+    resume();
+  }
+
   /** Asks no more, and tells where it is. */
   Cursor leave() {
     segmentsLeft = -1;
@@ -57,7 +67,8 @@ final class SimReader {
     if (segmentsLeft < 0) {
       return;
     }
-    Cursor cursor = new Cursor(reader.chain(), position);
+    Cursor cursor = new Cursor(reader.chain(), position, had);
+    had = Variants.NONE;
     cluster
         .serviceOf(node)
         .service
