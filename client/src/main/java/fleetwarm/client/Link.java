@@ -7,12 +7,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one {@link Place}: a kept connection, and a thread that runs one {@link Call} at a
- * time and ends when it is idle. One more call may wait, and a newer one takes its place. So a node
- * that hangs, or a name lookup, holds one thread and two calls at most. Any thread may call it.
+ * The way to one {@link Place}: a kept connection, and a {@link LinkThread} while it has a {@link
+ * Call} to run. One more call may wait, and a newer one takes its place. So a node that hangs, or a
+ * name lookup, holds one thread and two calls at most. Any thread may call it.
  */
 public final class Link implements Runnable {
-  private static final int LINGER_MS = 500;
   private static final int LOOKUP_POLL_MS = 5;
 
   final Network network;
@@ -68,10 +67,8 @@ public final class Link implements Runnable {
       call.markQueued();
     }
     waiting = call;
-    if (hasThread) {
-      notifyAll();
-    } else {
-      Threads.start("link", this);
+    if (!hasThread) {
+      LinkThread.serve(this);
       hasThread = true;
     }
   }
@@ -202,7 +199,6 @@ public final class Link implements Runnable {
     if (newest != null) {
       newest.abort();
     }
-    notifyAll();
   }
 
   @Override
@@ -217,11 +213,6 @@ public final class Link implements Runnable {
   }
 
   private synchronized @Nullable Call next() {
-    running = null;
-    long deadlineNs = Clock.after(LINGER_MS);
-    while (waiting == null && !closed && Clock.msUntil(deadlineNs) > 0) {
-      Threads.await(this, Clock.msUntil(deadlineNs) + 1L);
-    }
     running = waiting;
     waiting = null;
     hasThread = running != null;
