@@ -1,4 +1,4 @@
-# A Helm upgrade that backs off from seven nodes to five adds no member (open)
+# A Helm upgrade that backs off from seven nodes to five adds no member
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,6 @@
 
 **Seen:** 2 of 2. The control, an upgrade from the same three members to five with no growth before it, passes.
 
-**Test.** `faults/cluster/helm-backs-off-a-growth-and-adds-no-member`, an expected failure.
+**Fix.** The chart renders both Jobs if both are due.
+
+**Test.** `faults/cluster/helm-backs-off-a-growth-and-adds-no-member`, which failed before the fix.

@@ -71,13 +71,14 @@ spec:
           image: {{ quote $.Values.image }}
           {{- include "fleetwarm.jobContainer" $ | nindent 10 }}
 {{- end }}
-{{- if or $shrinks $grows }}
-{{- $seconds := ternary (int (($.Values.jobs).removalSeconds | default 240)) 4500 $shrinks }}
+{{- /* An upgrade that backs off from an unfinished change needs both Jobs. */}}
+{{- range $removes := list true false }}{{ if ternary $shrinks $grows $removes }}
+{{- $seconds := ternary (int (($.Values.jobs).removalSeconds | default 240)) 4500 $removes }}
 ---
 apiVersion: batch/v1
 kind: Job
 metadata:
-  {{- if $shrinks }}
+  {{- if $removes }}
   name: {{ $remove }}
   {{- with $owner | default (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name) }}
   ownerReferences:
@@ -105,13 +106,13 @@ spec:
           image: {{ quote $.Values.image }}
           args:
             - members
-            - {{ ternary "remove" "add" $shrinks }}
-            {{- if $shrinks }}
+            - {{ ternary "remove" "add" $removes }}
+            {{- if $removes }}
             - --if-member
             {{- /* The deadline deletes the pod and its log, so the command gives up sooner. */}}
             - --timeout={{ div (mul $seconds 3) 4 }}s
             {{- end }}
-            {{- range ternary (untilStep $count 7 1) (until $count) $shrinks }}
+            {{- range ternary (untilStep $count 7 1) (until $count) $removes }}
             - {{ $name }}-{{ . }}.{{ $name }}:7400
             {{- end }}
           env:
@@ -122,5 +123,5 @@ spec:
             - {name: key, mountPath: /etc/fleetwarm, readOnly: true}
       volumes:
         {{- include "fleetwarm.keyVolume" $ | nindent 8 }}
-{{- end }}
+{{- end }}{{ end }}
 {{- end }}
