@@ -1,4 +1,4 @@
-# An upgrade of the agent makes two releases of one Spring Boot jar (open)
+# An upgrade of the agent makes two releases of one Spring Boot jar
 
 **Found by** a model tester, at 74232d59.
 
@@ -16,4 +16,6 @@
 
 **Seen:** all three forms 2 of 2. The controls, with a plain jar, pass.
 
-**Test.** `faults/cluster/upgraded-agent-splits-a-boot-release`, an expected failure.
+**Fix.** The trait `code` has 160ad050's digest again. The order of the libraries is a trait of its own, so it still makes another build, of the same release. The fix that added the order had no test of it.
+
+**Test.** `faults/cluster/upgraded-agent-splits-a-boot-release`, which failed before the fix, and `FingerprintTest`.

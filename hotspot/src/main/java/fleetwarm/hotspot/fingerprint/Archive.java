@@ -39,6 +39,9 @@ final class Archive {
 
   final Manifest manifest;
 
+  /** That of the nested archives, if Spring Boot makes it the class path. */
+  @Nullable Hash order;
+
   /** Throws {@link ZipException} if no JDK would take the file for a jar. */
   Archive(File path, Source file) throws IOException {
     manifest = new Manifest(path);
@@ -73,9 +76,7 @@ final class Archive {
           manifest.offer(entry);
         }
       }
-      if (!manifest.attribute("Start-Class").isEmpty()) {
-        code.add(orderOfArchives); // Spring Boot makes that its class path.
-      }
+      order = manifest.attribute("Start-Class").isEmpty() ? null : orderOfArchives;
       Hash all = code.ofAll();
       boolean hasVersions = manifest.attribute("Multi-Release").equalsIgnoreCase("true");
       return all != null && hasVersions ? Hashes.placed("Multi-Release", all) : all;

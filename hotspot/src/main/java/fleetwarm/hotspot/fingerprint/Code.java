@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class Code implements Roots {
   private final @Nullable Coverage coverage;
   private final Deletions deletions;
   private final ByteWriter digests = new ByteWriter();
+  private final Set<Hash> orders = new TreeSet<>();
   private final Set<Inode> entries = new HashSet<>();
   private final Set<Inode> trees = new HashSet<>();
   private final Set<Inode> jarsInTrees = new HashSet<>();
@@ -40,6 +42,18 @@ final class Code implements Roots {
 
   Hash digest() {
     return Hash.of(digests.toByteArray());
+  }
+
+  /**
+   * Of the order in which a framework searches its libraries, or null. It is no part of the {@link
+   * #digest}: stored pins and revocations name their release by that, so its rules never change.
+   */
+  @Nullable Hash order() {
+    ByteWriter all = new ByteWriter();
+    for (Hash order : orders) {
+      order.write(all);
+    }
+    return orders.isEmpty() ? null : Hash.of(all.toByteArray());
   }
 
   /** Code that is newer than the JVM, or that it has loaded and that has gone since; or null. */
@@ -130,6 +144,20 @@ final class Code implements Roots {
   }
 
   @Override
+  public void addIndex(File index) throws IOException {
+    Inode inode = Inode.of(index);
+    if (inode != null && inode.isFile() && FileNames.canRead(index)) {
+      addOrder(kind, readFile(index, inode, null));
+    }
+  }
+
+  private void addOrder(String owner, @Nullable Hash order) {
+    if (order != null) {
+      orders.add(Hashes.placed(owner, order));
+    }
+  }
+
+  @Override
   public boolean isUnpackedArchive(File folder, List<String> parts) throws IOException {
     return Copy.isOfArchive(folder, parts, launch);
   }
@@ -174,6 +202,7 @@ final class Code implements Roots {
       if (jar.digest == null) {
         return jar;
       }
+      addOrder(jar.digest.toString(), jar.order);
       // Only a class path never opens a jar anew. And the service may have written one before it
       // opened it, which a seeder must not publish.
       if ((launch.start.isNew(file, inode) || !inode.isStill(file))

@@ -123,6 +123,10 @@ public final class Fingerprint implements Supplier<Hash> {
     if (!name.isEmpty()) {
       parts.put(Traits.NAME, name);
     }
+    Hash order = code.order();
+    if (order != null) {
+      parts.put("order of libraries", describe(order));
+    }
     parts.put("module path", launch.hasModulePath() ? "given" : "none");
     for (String property : CHOICE_OF_VERSIONS) {
       if (!launch.property(property).isEmpty()) {

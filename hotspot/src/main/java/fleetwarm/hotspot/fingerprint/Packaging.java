@@ -19,6 +19,7 @@ final class Packaging {
   private static final String BOOT_LAUNCHERS = "org.springframework.boot.loader.";
   private static final String QUARKUS = "io.quarkus.bootstrap.runner.QuarkusEntryPoint ";
   private static final String QUARKUS_INDEX = "quarkus/quarkus-application.dat";
+  private static final String BOOT_INDEX = "-INF/classpath.idx";
   private static final long SECOND_NS = 1_000_000_000;
   private static final List<String> IN_QUARKUS =
       List.of("app", "lib/main", "quarkus", QUARKUS_INDEX);
@@ -77,7 +78,11 @@ final class Packaging {
       }
       if (application == null || !isCopy) {
         all.beginKind(root.getKey());
-        all.addTree(root.getValue());
+        if (root.getKey().endsWith(BOOT_INDEX) || root.getKey().endsWith(QUARKUS_INDEX)) {
+          all.addIndex(root.getValue());
+        } else {
+          all.addTree(root.getValue());
+        }
       }
     }
   }

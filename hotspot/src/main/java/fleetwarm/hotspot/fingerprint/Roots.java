@@ -15,6 +15,11 @@ interface Roots {
   /** A file, or every class, source and archive below a folder. */
   void addTree(File root) throws IOException;
 
+  /** A file that gives a framework the order of its libraries. */
+  default void addIndex(File index) throws IOException {
+    addTree(index);
+  }
+
   /**
    * Tells whether these parts of a folder are known to hold just the code of the archive beside it.
    */

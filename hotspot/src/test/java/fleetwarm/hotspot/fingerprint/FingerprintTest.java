@@ -502,6 +502,37 @@ class FingerprintTest extends Builds {
         .containsEntry("main class", "shop.Worker");
   }
 
+  /** Stored pins and revocations name a release by its code, as 160ad050 has told that. */
+  @Test
+  void orderOfBootsLibraries_makesAnotherBuildOfTheSameCode() throws IOException {
+    String boot = "Start-Class: shop.Main\n";
+    jar("ab.jar", MANIFEST, boot, "A.class", "one", "lib/a.jar", "PK", "lib/b.jar", "PK");
+    jar("ba.jar", MANIFEST, boot, "A.class", "one", "lib/b.jar", "PK", "lib/a.jar", "PK");
+    jar("plain.jar", "A.class", "one", "lib/a.jar", "PK", "lib/b.jar", "PK");
+    assertOneCodeInTwoBuilds(
+        launched("-Djava.class.path=DIR/ab.jar"),
+        launched("-Djava.class.path=DIR/ba.jar"),
+        launched("-Djava.class.path=DIR/plain.jar"));
+
+    for (String name : List.of("ab", "ba", "plain")) {
+      write(name + "/org/springframework/boot/loader/Launcher.class", "one");
+    }
+    write("ab/BOOT-INF/classpath.idx", "a.jar b.jar");
+    write("ba/BOOT-INF/classpath.idx", "b.jar a.jar");
+    String launcher = "-Dsun.java.command=org.springframework.boot.loader.Launcher";
+    assertOneCodeInTwoBuilds(
+        launched("-Djava.class.path=DIR/ab", launcher),
+        launched("-Djava.class.path=DIR/ba", launcher),
+        launched("-Djava.class.path=DIR/plain", launcher));
+  }
+
+  private static void assertOneCodeInTwoBuilds(
+      Fingerprint one, Fingerprint other, Fingerprint plain) {
+    assertThat(one.get()).isNotEqualTo(other.get());
+    assertThat(List.of(one.traits().get("code"), other.traits().get("code")))
+        .containsOnly(plain.traits().get("code"));
+  }
+
   private static String edited(String file, String pattern, String replacement) throws IOException {
     String bytes = Files.readString(Path.of(file), ISO_8859_1);
     Files.writeString(Path.of(file), bytes.replaceAll(pattern, replacement), ISO_8859_1);
