@@ -1,4 +1,4 @@
-# Code that is saved after a retire lacks its traits, and escapes a pin (open)
+# Code that is saved after a retire lacks its traits, and escapes a pin
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 3 of 3. In the control a new process saves the retired build again, and the pin holds it.
 
-**Test.** `faults/client/code-after-a-retire-lacks-its-traits`, an expected failure.
+**Fix.** A publisher sends its traits and name with its code until it has itself saved them in the present epoch. Code without them is never sent on into another epoch. A note that it has seen goes as it is, so a crowd stores no more of them.
+
+**Cost.** Each publisher's first request is about 1 KB longer.
+
+**Test.** `faults/client/code-after-a-retire-lacks-its-traits`, which failed before the fix.

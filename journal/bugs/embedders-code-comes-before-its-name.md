@@ -1,4 +1,4 @@
-# An embedder's code is saved before its name, and escapes a revocation (open)
+# An embedder's code is saved before its name, and escapes a revocation
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,6 @@
 
 **Seen:** 3 of 3. In the control the publisher ends in order, and the next start runs its own code.
 
-**Test.** `faults/client/embedders-code-comes-before-its-name`, an expected failure.
+**Fix.** If the traits hold no name, the name goes with the first code.
+
+**Test.** `faults/client/embedders-code-comes-before-its-name`, which failed before the fix.

@@ -30,14 +30,14 @@ final class Announcer {
   private @Nullable State storedState;
   private long vouchedTurn = UNKNOWN;
   private long namedAtS;
-  private boolean nameStored;
+  private @Nullable Note storedName;
   private boolean lacksTurn;
 
   /** An instance that only differs from a seeded build in a trait must not take its name away. */
   private boolean nameAwaitsCode;
 
   private Traits traits = Traits.NONE;
-  private boolean traitsStored;
+  private @Nullable Note storedTraits;
   private boolean hasSavedCode;
   private long firstCodeAtS;
   private long firstEpoch = UNKNOWN;
@@ -94,11 +94,24 @@ final class Announcer {
   }
 
   /**
-   * What must go with code, or null. By its traits the nodes tell whether a build's release is
-   * revoked, so they must have no code without them.
+   * What must go with code. By a build's traits, and its name if those lack it, the nodes tell
+   * whether its release is pinned or revoked. So they must have no code without them. One that was
+   * seen may be of an earlier epoch, and goes as it is, which adds nothing where it is stored.
    */
-  synchronized @Nullable Note traitsForCode() {
-    return traitsStored || traits.isEmpty() ? null : traitsNote();
+  synchronized List<Note> notesForCode() {
+    List<Note> notes = new ArrayList<>();
+    if (!traits.isEmpty()) {
+      notes.add(storedTraits != null ? storedTraits : traitsNote());
+    }
+    if (!run.name().isEmpty() && traits.get(Traits.NAME) == null) {
+      notes.add(storedName != null ? storedName : nameNote());
+    }
+    return notes;
+  }
+
+  private Note nameNote() {
+    long atS = isSeeder() && !lacksTurn ? namedAtS : System.currentTimeMillis() / 1_000;
+    return new Note(Note.Kind.NAME, run.name(), atS);
   }
 
   private Note traitsNote() {
@@ -122,9 +135,10 @@ final class Announcer {
   synchronized void saw(Note note) {
     Run seen = Run.of(note);
     if (note.kind() == Note.Kind.NAME) {
-      nameStored |= note.text().equals(run.name()) && note.number() >= namedAtS;
+      storedName = note.text().equals(run.name()) && note.number() >= namedAtS ? note : storedName;
     } else if (note.kind() == Note.Kind.TRAITS) {
-      traitsStored |= note.text().equals(traits.text()); // Programs of one jar share a build.
+      // Programs of one jar share a build.
+      storedTraits = note.text().equals(traits.text()) ? note : storedTraits;
     } else if (seen != null && seen.isTwinOf(run)) {
       if (seen.state() == State.VOUCHED) {
         vouchedTurn = Math.max(vouchedTurn, seen.turn());
@@ -153,8 +167,8 @@ final class Announcer {
     if (firstEpoch == UNKNOWN) {
       firstEpoch = now;
     } else if (isNew) {
-      nameStored = false;
-      traitsStored = false;
+      storedName = null;
+      storedTraits = null;
       storedState = null;
     }
     epoch = now;
@@ -185,7 +199,7 @@ final class Announcer {
   synchronized void takeTurnAfter(Forerunners others) {
     run = others.after(run, System.currentTimeMillis());
     namedAtS = run.turn() / 1_000;
-    nameStored = false;
+    storedName = null;
     lacksTurn = false;
   }
 
@@ -208,8 +222,7 @@ final class Announcer {
   synchronized List<Note> news() {
     List<Note> notes = new ArrayList<>();
     if (owesName()) {
-      long atS = isSeeder() ? namedAtS : System.currentTimeMillis() / 1_000;
-      notes.add(new Note(Note.Kind.NAME, run.name(), atS));
+      notes.add(nameNote());
     }
     if (owesTraits()) {
       notes.add(traitsNote());
@@ -218,11 +231,11 @@ final class Announcer {
   }
 
   private boolean owesName() {
-    return !run.name().isEmpty() && !nameStored && !nameAwaitsCode;
+    return !run.name().isEmpty() && storedName == null && !nameAwaitsCode;
   }
 
   private boolean owesTraits() {
-    return hasSavedCode && !traitsStored && !traits.isEmpty();
+    return hasSavedCode && storedTraits == null && !traits.isEmpty();
   }
 
   /** Null if the cache knows all. */

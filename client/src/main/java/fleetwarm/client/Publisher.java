@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Publisher extends Thread {
   private static final int MAX_BATCH = 256;
+  private static final long NO_EPOCH = -1;
   private static final int IDLE_CHECK_MS = 1_000;
 
   /** An attempt that fails after so long may have failed for the size of what it carried. */
@@ -40,6 +41,10 @@ final class Publisher extends Thread {
   private final Backoff backoff = new Backoff();
   private final Backoff loansBackoff = new Backoff();
   private @Nullable Republisher republisher;
+
+  /** The one in which this has itself saved the notes that go with code. */
+  private long notedEpoch = NO_EPOCH;
+
   private long retryNs = System.nanoTime();
   private long loansRetryNs = retryNs;
   private int batchLimit = MAX_BATCH;
@@ -186,17 +191,22 @@ final class Publisher extends Thread {
       return true;
     }
     List<Entry> code = List.copyOf(parcel.entries);
-    Note traits = announcer.traitsForCode();
-    if (traits != null && !parcel.addBesideCode(traits, config)) {
-      return sendAhead(traits);
+    boolean isNoted = notedEpoch == sender.epoch();
+    List<Note> notes = isNoted ? List.of() : announcer.notesForCode();
+    for (Note note : notes) {
+      if (!parcel.addBesideCode(note, config)) {
+        return sendAhead(notes);
+      }
     }
     long startNs = System.nanoTime();
-    MajoritySender.Outcome outcome = sender.deliver(parcel);
-    if (outcome == MajoritySender.Outcome.SAVED) {
+    MajoritySender.Outcome outcome =
+        isNoted ? sender.deliverInEpoch(parcel) : sender.deliver(parcel);
+    if (outcome == MajoritySender.Outcome.OTHER_EPOCH) {
+      notedEpoch = NO_EPOCH;
       learnEpoch();
-      if (traits != null) {
-        announcer.saw(traits);
-      }
+      return sendBatch();
+    } else if (outcome == MajoritySender.Outcome.SAVED) {
+      noted(notes);
       announcer.savedCode();
       audit.saved(code);
       for (Publication publication : batch) {
@@ -222,15 +232,22 @@ final class Publisher extends Thread {
     return false;
   }
 
-  /** An entry that leaves its traits no room waits until they are saved. */
-  private boolean sendAhead(Note traits) throws InterruptedException {
-    if (!sender.deliver(List.of(traits))) {
+  /** An entry that leaves its notes no room waits until they are saved. */
+  private boolean sendAhead(List<Note> notes) throws InterruptedException {
+    if (!sender.deliver(notes)) {
       pause(1);
       return false;
     }
-    learnEpoch();
-    announcer.saw(traits);
+    noted(notes);
     return true;
+  }
+
+  private void noted(List<Note> saved) {
+    learnEpoch();
+    notedEpoch = sender.epoch();
+    for (Note note : saved) {
+      announcer.saw(note);
+    }
   }
 
   /** Whether something on the way, such as a proxy, passes small requests but not this one. */
