@@ -1,4 +1,4 @@
-# Releases with a date in their tag never expire, and `expire` does not warn (open)
+# Releases with a date in their tag never expire, and `expire` does not warn
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,6 @@
 
 **Seen:** both forms 2 of 2, once at 9b70304c. The control, with a commit alone for a tag, expires.
 
-**Test.** `faults/cluster/dated-tags-never-expire-unwarned`, an expected failure.
+**Fix.** A date, with a time, number or commit behind it, is a version. `expire` also warns of any stem that holds a year, a long number or a commit.
+
+**Test.** `faults/cluster/dated-tags-never-expire-unwarned`, which failed before the fix, and `LineagesTest`.

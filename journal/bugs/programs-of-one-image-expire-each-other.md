@@ -1,4 +1,4 @@
-# Two programs that one launcher starts from one image expire each other (open)
+# Two programs that one launcher starts from one image expire each other
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 2 of 2, once at 9b70304c. The control, with two images, keeps both.
 
-**Test.** `faults/cluster/programs-of-one-image-expire-each-other`, an expected failure.
+**Fix.** Under a framework's launcher, the codes with one name and version share a place, unless that is a snapshot's.
+
+**Cost.** A tag such as `1.4` that is given again and again keeps all its builds while it has a place.
+
+**Test.** `faults/cluster/programs-of-one-image-expire-each-other`, which failed before the fix.

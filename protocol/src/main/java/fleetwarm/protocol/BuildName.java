@@ -11,9 +11,12 @@ public final class BuildName {
   /** With fewer than three numbers, {@code api-2.0-7} may be a release of {@code api-2.0}. */
   private static final String VERSION_AND_BUILD = "v?\\d+(?:\\.\\d+){2,}-(?:\\d+|\\p{XDigit}{7,})";
 
+  private static final String DATE_AND_BUILD =
+      "v?20\\d\\d[-.]?[01]\\d[-.]?[0-3]\\d(?:[-._t](?:\\d+|\\p{XDigit}{7,})){0,2}";
+
   private static final Pattern STEM_AND_VERSION =
       Pattern.compile(
-          "(?:(.*?)[-_:@/ ])??(?:" + VERSION_AND_BUILD + "|" + VERSION + ")",
+          "(?:(.*?)[-_:@/ ])??(?:" + DATE_AND_BUILD + "|" + VERSION_AND_BUILD + "|" + VERSION + ")",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern DIGEST = Pattern.compile("@sha\\d+:\\p{XDigit}+$");

@@ -27,6 +27,10 @@ final class Lineages {
 
   private static final Pattern LIKE_A_VERSION = Pattern.compile("[-_:@ ]v?\\d[^/]*$");
 
+  /** A year, a long number or a commit, which no service's name has. */
+  private static final Pattern PART_OF_A_VERSION =
+      Pattern.compile("[-_:@ ](20\\d\\d|\\d{6,}|(?=[a-f]*\\d)\\p{XDigit}{7,})([-_.][^/]*)?$");
+
   private final boolean isOneService;
   private final long lastGapEpochMs;
 
@@ -76,6 +80,7 @@ final class Lineages {
   /** A version of a form that is not known stays in the stem, so no later release has that stem. */
   private static boolean isAlone(Build build, Lineage lineage) {
     return !lineage.isKnown()
+        || PART_OF_A_VERSION.matcher(lineage.stem()).find()
         || (build.notes().names().contains(lineage.stem())
             && LIKE_A_VERSION.matcher(lineage.stem()).find());
   }
@@ -148,7 +153,15 @@ final class Lineages {
         .anyMatch(
             holder ->
                 release.isThatOf(Release.of(holder))
-                    || mayHaveOneVersion(build.notes(), holder.notes()));
+                    || mayHaveOneVersion(build.notes(), holder.notes())
+                    || (Launchers.include(lineage.program()) && areOfOneImage(build, holder)));
+  }
+
+  /** Such codes may be two programs. Only a snapshot's version is known to be given again. */
+  private static boolean areOfOneImage(Build one, Build other) {
+    return one.notes().names().stream()
+        .filter(other.notes().names()::contains)
+        .anyMatch(name -> BuildName.hasVersion(name) && !name.matches("(?i).*snapshot"));
   }
 
   /** Where a code is not known, a name with a number is not given to one release after another. */
