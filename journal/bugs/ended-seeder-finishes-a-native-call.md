@@ -1,4 +1,4 @@
-# An ended seeder finishes a native call (open)
+# An ended seeder finishes a native call
 
 **Found by** a model tester, at 74232d59. [An earlier page](seeder-works-on-after-its-exit.md) names it as a limit, but the known issues did not.
 
@@ -8,4 +8,10 @@
 
 **Cause.** `vm/Suspension` stops a thread in native code only when it comes back. Plain `java` ends that thread within about 300 ms. A seeder leaves it up to 140 s, and a library's own threads too.
 
-**Test.** `faults/seeder/ended-seeder-finishes-a-native-call`, an expected failure on JDK 25 and 21. It pauses the cache only to give the exit a known length.
+**Fix.** If a thread of the service is still inside a library 300 ms after the others have stopped, the process ends, as plain `java`'s does. The JDK's and Netty's native methods do not count, as they make one system call and return.
+
+We did not build a signal whose handler never returns. It would stop a thread while that holds `malloc`'s lock, and a library's destructor that joins its threads would hang the halt.
+
+**Cost.** Such a seeder gives up its last entries. A short job that always leaves a thread in a library so never finishes a seeding. A library's own threads still run until the end.
+
+**Test.** `faults/seeder/ended-seeder-finishes-a-native-call`, which failed before the fix on JDK 25 and 21.

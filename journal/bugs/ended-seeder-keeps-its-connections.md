@@ -1,4 +1,4 @@
-# An ended seeder keeps its connections, Unix sockets and pipes (open)
+# An ended seeder keeps its connections, Unix sockets and pipes
 
 **Found by** a model tester, by reading, at 74232d59.
 
@@ -10,4 +10,10 @@
 
 **Cause.** `wire/Ports` closes only sockets that wait at an IP port, and the connections that came in there.
 
-**Test.** `faults/seeder/ended-seeder-keeps-its-connections`, an expected failure on JDK 25 and 21.
+The tester then lost data with it. A worker with Jedis waited in Redis's `BLPOP` and got SIGTERM. A job that was queued a second later went to the suspended thread, in five seeders of six.
+
+**Fix.** `wire/Sessions` closes each socket and pipe but ours and the standard outputs, as soon as the threads are quiet, or after 300 ms. Our sockets carry a mark that the kernel keeps. The first version spared those that an exec would close, which also spared a library's.
+
+**Cost.** One more system call for each socket of the agent. A library's thread can still open a new connection.
+
+**Test.** `faults/seeder/ended-seeder-keeps-its-connections`, which failed before the fix on JDK 25 and 21.

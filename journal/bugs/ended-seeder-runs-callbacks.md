@@ -1,4 +1,4 @@
-# An ended seeder runs the service's callbacks (open)
+# An ended seeder runs the service's callbacks
 
 **Found by** a model tester, by reading, at 74232d59.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `Standstill` looks for new threads every 100 ms. A native thread that attaches, calls and detaches between two looks is never seen. Plain `java` blocks each attach once it halts.
 
-**Test.** `faults/seeder/ended-seeder-runs-callbacks`, an expected failure on JDK 25 and 21. It pauses the cache only to give the exit a known length.
+**Fix.** `vm/Attachments` has a thread that attaches during the exit wait for good, as at a JVM that has halted. The bar is lifted for the halt itself, where a library's destructor may attach.
+
+**Test.** `faults/seeder/ended-seeder-runs-callbacks`, which failed before the fix on JDK 25 and 21.

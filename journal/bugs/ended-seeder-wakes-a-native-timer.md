@@ -1,4 +1,4 @@
-# An ended seeder wakes a native library's timer (open)
+# An ended seeder wakes a native library's timer
 
 **Found by** a model tester, by reading, at 74232d59.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `wire/Ports.wakeThreads` sends SIGXFSZ to every thread of the process, to get those in `accept` and `poll` off the old sockets. `sleep`, `poll`, `select` and `sem_timedwait` return early after any handler, whatever `SA_RESTART` says. A library's threads are not suspended, so they act on that.
 
-**Test.** `faults/seeder/ended-seeder-wakes-a-native-timer`, an expected failure on JDK 25 and 21.
+**Fix.** Only a thread that `/proc` shows in a call on a closed descriptor, or in a `poll` or `select` of any descriptor, gets the signal.
+
+**Test.** `faults/seeder/ended-seeder-wakes-a-native-timer`, which failed before the fix on JDK 25 and 21.

@@ -2,8 +2,9 @@
 # A seeder that has called a native library keeps its file locks while it compiles and saves, so its successor cannot take them.
 . "$(dirname "$0")/../../lib/common.sh"
 ports=$here/../ended-seeder-keeps-its-ports
-echo 'void Java_Caller_start(void) {}' >store.c
-gcc -shared -fPIC -o store.so store.c 2>gcc.log || broken "$(cat gcc.log)"
+idle='void Java_Caller_start(void) {}'
+echo "${LIBRARY:-$idle}" >store.c
+gcc -shared -fPIC -pthread -o store.so store.c 2>gcc.log || broken "$(cat gcc.log)"
 cat >Caller.java <<'END'
 public class Caller {
   static native void start();

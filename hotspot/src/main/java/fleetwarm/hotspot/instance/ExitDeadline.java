@@ -16,6 +16,7 @@ final class ExitDeadline {
   private static final int NOT_BEGUN = -1;
   private static final int STATUS = Integer.BYTES;
   private static final long START_THREAD = Native.function("pthread_create");
+  private static final long NAME_THREAD = Native.function("pthread_setname_np");
   private static final long COUNTDOWN = countdown();
 
   /** An int, and then the status. */
@@ -29,6 +30,8 @@ final class ExitDeadline {
     if ((int) Native.call(START_THREAD, thread, 0, COUNTDOWN, napsLeft, 0, 0) != 0) {
       throw new IllegalStateException("there is no thread for the exit's deadline");
     }
+    // It would have the name of the thread that exits, and pass for a library's.
+    Native.call(NAME_THREAD, Raw.word(thread), Raw.allocate("fleetwarm-end"), 0);
   }
 
   /** To at least so long from now. */

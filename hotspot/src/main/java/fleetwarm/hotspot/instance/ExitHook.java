@@ -1,12 +1,10 @@
 package fleetwarm.hotspot.instance;
 
-import fleetwarm.hotspot.install.ForeignCode;
 import fleetwarm.hotspot.role.Role.Exit;
 import fleetwarm.hotspot.seeder.Ending;
 import fleetwarm.hotspot.vm.ExitCall;
 import fleetwarm.hotspot.vm.MainThread;
-import fleetwarm.hotspot.wire.Locks;
-import fleetwarm.hotspot.wire.Ports;
+import java.io.File;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +25,7 @@ final class ExitHook extends Thread {
   volatile boolean isAlone;
 
   private final Instance instance;
-  private boolean holdsPorts = true;
-  private @Nullable Locks locks;
+  private @Nullable Departure departure;
   private long status = ExitCall.UNKNOWN;
   private volatile @Nullable ExitDeadline deadline;
   private volatile boolean hurries;
@@ -64,9 +61,6 @@ final class ExitHook extends Thread {
     if (set != null) {
       set.putOff(SILENT_SECONDS);
     }
-    if (isAlone) {
-      makeWayForSuccessor();
-    }
     if (waitedMs >= nextCheckMs && set != null) {
       nextCheckMs += SIGNAL_CHECK_MS;
       try {
@@ -78,18 +72,20 @@ final class ExitHook extends Thread {
     return !hurries && waitedMs < lastMs;
   }
 
-  private void makeWayForSuccessor() {
+  /** Whether the service would act on if the process lived. That thread must ask often. */
+  static boolean mustEnd(long waitedMs, @Nullable File statistics) {
+    return !((ExitHook) currentThread()).departs(waitedMs, statistics);
+  }
+
+  private boolean departs(long waitedMs, @Nullable File statistics) {
     try {
-      if (holdsPorts) {
-        holdsPorts = false;
-        Ports.release();
-        locks = ForeignCode.isOnlyTheJdks() ? new Locks() : null;
+      if (departure == null && isAlone) {
+        departure = new Departure(getThreadGroup(), waitedMs);
       }
-      if (locks != null) {
-        locks.releaseIfQuiet();
-      }
+      return departure == null || departure.advance(waitedMs, statistics);
     } catch (OutOfMemoryError fullHeap) {
       hurry();
+      return true;
     }
   }
 

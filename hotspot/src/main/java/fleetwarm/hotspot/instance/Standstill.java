@@ -2,6 +2,7 @@ package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.jdk.Description.Make;
 import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.vm.Attachments;
 import fleetwarm.hotspot.vm.Suspension;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class Standstill {
 
   private final long nap = Native.function("usleep");
   private final Object cleaning = cleanersLock();
+  private final Attachments attachments = new Attachments();
   private final Suspension suspension;
 
   Standstill(OwnThreads own) {
@@ -27,6 +29,7 @@ final class Standstill {
 
   /** It naps in C, as a virtual thread that waited in Java would need a carrier to come back. */
   void keepUntilEndOf(ExitHook awaited) {
+    attachments.setBarred(true);
     for (int blocked = 0; awaited.isAlive() && blocked < MOST_BLOCKED_LOOKS; ) {
       int found = suspension.look(cleaning);
       if ((found & Suspension.RAN) != 0) {
@@ -39,6 +42,7 @@ final class Standstill {
         Native.call(nap, NAP_MICROS, 0, 0);
       }
     }
+    attachments.setBarred(false); // A library's destructor may attach the thread that halts.
   }
 
   /** A signal shortens the wait. Under -Xrs there is none. */

@@ -6,7 +6,7 @@ import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.machine.VmTables;
 import java.util.function.IntUnaryOperator;
 
-/** The VM's record of the calling thread. */
+/** The VM's record of a thread. */
 public final class VmThread implements IntUnaryOperator {
   private static final long RECORD = Raw.UNSAFE.objectFieldOffset(Thread.class, "eetop");
 
@@ -46,6 +46,20 @@ public final class VmThread implements IntUnaryOperator {
   /** 0 for a virtual thread. */
   public static long current() {
     return of(Thread.currentThread());
+  }
+
+  public static boolean isInNativeCode(Thread thread) {
+    long record = of(thread);
+    return record != 0
+        && Raw.i4(record + VmTables.offset("JavaThread::_thread_state"))
+            == VmTables.constant("_thread_in_native");
+  }
+
+  /** The kernel's id of a thread, or 0 if that has ended. */
+  public static int idOf(Thread thread) {
+    long record = of(thread);
+    long system = record == 0 ? 0 : Raw.word(record + VmTables.offset("JavaThread::_osthread"));
+    return system == 0 ? 0 : Raw.i4(system + VmTables.offset("OSThread::_thread_id"));
   }
 
   static long of(Thread thread) {

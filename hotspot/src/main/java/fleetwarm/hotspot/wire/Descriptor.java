@@ -21,6 +21,10 @@ final class Descriptor {
   /** {@code SOCK_NONBLOCK | SOCK_CLOEXEC}. */
   static final int FLAGS = 0x80800;
 
+  private static final int FCNTL = 72;
+  private static final int SET_SIGNAL = 10;
+  private static final int GET_SIGNAL = 11;
+  private static final int MARK = 25;
   private static final int SHUT_RD = 0;
   private static final int SHUT_RDWR = 2;
   private static final int POLL_FD_BYTES = 8;
@@ -47,12 +51,22 @@ final class Descriptor {
   static Descriptor of(long number) {
     long buffer = 0;
     try {
+      markAsOurs(number);
       buffer = UNSAFE.allocateMemory(BUFFER_BYTES + POLL_FD_BYTES);
       return new Descriptor((int) number, buffer);
     } catch (OutOfMemoryError e) {
       release(number, buffer);
       throw e;
     }
+  }
+
+  /** The mark is a signal for input, which the kernel keeps and never sends. */
+  static void markAsOurs(long number) {
+    Linux.call(FCNTL, number, SET_SIGNAL, MARK);
+  }
+
+  static boolean isOurs(int number) {
+    return Linux.call(FCNTL, number, GET_SIGNAL, 0) == MARK;
   }
 
   synchronized void enter() throws IOException {

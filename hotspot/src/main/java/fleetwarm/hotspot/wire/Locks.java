@@ -1,11 +1,6 @@
 package fleetwarm.hotspot.wire;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import fleetwarm.hotspot.machine.Raw;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.BitSet;
 
 /**
@@ -13,8 +8,8 @@ import java.util.BitSet;
  * nobody else writes, and a suspended thread still finishes the native call that it is in. So each
  * thread must first have been seen asleep.
  *
- * <p>Make it when the service's threads stand still, and only if it has no native code of its own,
- * whose threads could wake again.
+ * <p>Make it when the service's threads stand still, and only if none is in a native library, where
+ * it could wake again.
  */
 public final class Locks {
   private static final int OPEN = 2;
@@ -27,22 +22,24 @@ public final class Locks {
   private static final String WAIT_FOR_LOCK = "0x7";
 
   private final BitSet locked = new BitSet();
-  private final int[] threads = Ports.numbersIn("/proc/self/task");
+  private final int[] threads = Proc.threads();
 
   /** So many of those have been seen asleep. */
   private int quiet;
 
   private boolean isDone;
 
-  /** Call it again and again. Each file is closed as the end of the process would close it. */
-  public void releaseIfQuiet() {
+  /**
+   * Call it until it returns true. Each file is closed as the end of the process would close it.
+   */
+  public boolean releaseIfQuiet() {
     while (quiet < threads.length && isQuiet(threads[quiet])) {
       noteAwaitedLock(threads[quiet++]);
     }
     if (quiet == threads.length && !isDone) {
       // Only now, as a thread may have got its lock before it slept.
-      for (int descriptor : Ports.numbersIn("/proc/self/fd")) {
-        if (textOf("/proc/self/fdinfo/" + descriptor).contains("\nlock:")) {
+      for (int descriptor : Proc.descriptors()) {
+        if (Proc.holdsALock(descriptor)) {
           locked.set(descriptor);
         }
       }
@@ -54,11 +51,12 @@ public final class Locks {
       }
       isDone = true;
     }
+    return isDone;
   }
 
   /** The kernel takes a lock back as it grants it, if its descriptor has been closed meanwhile. */
   private void noteAwaitedLock(int thread) {
-    String[] call = textOf("/proc/self/task/" + thread + "/syscall").split(" ", -1);
+    String[] call = Proc.callOf(thread);
     if (call[0].equals(FCNTL) && call[2].equals(WAIT_FOR_LOCK)) {
       locked.set(Integer.decode(call[1]));
     }
@@ -66,19 +64,10 @@ public final class Locks {
 
   /** Ours and the compilers' may never rest. */
   private static boolean isQuiet(int thread) {
-    String status = textOf("/proc/self/task/" + thread + "/stat");
+    String status = Proc.ofThread(thread, "stat");
     return status.isEmpty()
         || status.startsWith(") S", status.lastIndexOf(')'))
         || status.contains(" (fleetwarm-")
         || status.contains(" CompilerThre) ");
-  }
-
-  /** It is empty for what has gone. */
-  private static String textOf(String path) {
-    try (InputStream in = new FileInputStream(path)) {
-      return new String(in.readAllBytes(), ISO_8859_1);
-    } catch (IOException gone) {
-      return "";
-    }
   }
 }
