@@ -16,14 +16,23 @@ import java.lang.instrument.*;
 public class Main {
   static Instrumentation tools;
 
-  public static void premain(String options, Instrumentation given) { tools = given; }
+  public static void premain(String options, Instrumentation given) throws Exception {
+    tools = given;
+    if (Boolean.getBoolean("early")) redefine();
+  }
+
+  static void redefine() throws Exception {
+    tools.redefineClasses(new ClassDefinition(Rates.class, java.nio.file.Files.readAllBytes(java.nio.file.Paths.get("changed"))));
+  }
+
+  static int twice(int x) { return 2 * x; }
 
   static int price() { return Rates.RATE; }
 
   public static void main(String[] a) throws Exception {
-    for (int i = Integer.parseInt(a[0]); i > 0; i--) price();
+    for (int i = Integer.parseInt(a[0]); i > 0; i--) twice(price());
     System.in.read();
-    if (a.length > 1) tools.redefineClasses(new ClassDefinition(Rates.class, java.nio.file.Files.readAllBytes(java.nio.file.Paths.get(a[1]))));
+    if (a.length > 1) redefine();
     Rates.raise();
     System.out.println(price());
   }
@@ -48,4 +57,7 @@ plain Main 20 changed
 grep -qx 175 expected || broken "plain java keeps the value: $(cat expected expected.err)"
 warm Main.price Main 20 changed
 compare "the class is redefined after 20 calls"
+plain -Dearly=true Main 20
+warm_and_judged Main.twice Main.price 'RATE' -Dearly=true Main 20
+compare "the class is redefined before the agent starts"
 finish

@@ -19,14 +19,20 @@ control 'a sound table'
 
 table=$((0x$(readelf -SW $library | sed -n 's/.* SYMTAB  *[0-9a-f]* \([0-9a-f]*\) .*/\1/p')))
 readelf -sW $library | sed '1,/\.symtab/d; s/://' >rows
-name=_ZN9Arguments28max_heap_for_compressed_oopsEv
-size=$(awk -v name=$name '$8 == name { print $3 }' rows)
-row=$(awk -v name=$name '$8 == name { print $1 }' rows)
-# One that has the same size, and takes an object.
-other=$(awk -v size="$size" '$4 == "FUNC" && $3 == size && $8 ~ /^_ZNK/ { print $1; exit }' rows)
-[ -n "$row" ] && [ -n "$other" ] || broken "the table has no such pair"
-dd if="$sound" of=$library bs=1 skip=$((table + 24 * other + 8)) seek=$((table + 24 * row + 8)) count=8 conv=notrunc 2>/dev/null
-instance - -jar Main.jar
-sed -i -n '/SIG/s/ (.*//p; /^#/!p' got
-compare "the address of $name is another function's"
+# One of heap.so's, and one of the agent's that has a second name.
+for name in _ZN9Arguments28max_heap_for_compressed_oopsEv _ZN19DeoptimizationScopeC1Ev; do
+  size=$(awk -v name=$name '$8 == name { print $3 }' rows)
+  row=$(awk -v name=$name '$8 == name { print $1 }' rows)
+  # One that has the same size, and takes an object.
+  other=$(awk -v size="$size" '$4 == "FUNC" && $3 == size && $8 ~ /^_ZNK/ { print $1; exit }' rows)
+  [ -n "$row" ] && [ -n "$other" ] || broken "the table has no such pair"
+  cp "$sound" $library
+  dd if="$sound" of=$library bs=1 skip=$((table + 24 * other + 8)) seek=$((table + 24 * row + 8)) count=8 conv=notrunc 2>/dev/null
+  instance - -jar Main.jar
+  sed -i -n '/SIG/s/ (.*//p; /^#/!p' got
+  compare "the address of $name is another function's"
+  echo 'it names the damage' >expected
+  "$launcher" doctor -- $jvm -jar Main.jar 2>&1 | sed -n 's/.*damaged symbol table.*/it names the damage/p' | uniq >got
+  compare "the doctor is asked"
+done
 finish

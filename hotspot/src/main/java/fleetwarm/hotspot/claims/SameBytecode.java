@@ -2,7 +2,7 @@ package fleetwarm.hotspot.claims;
 
 import fleetwarm.claims.Verdict;
 import fleetwarm.codec.ByteWriter;
-import fleetwarm.hotspot.install.ForeignCode;
+import fleetwarm.hotspot.install.Rebindings;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.names.World;
 import fleetwarm.hotspot.vm.Exclusions;
@@ -28,7 +28,7 @@ public final class SameBytecode extends NameClaim {
   @Override
   Verdict judge(World world, Object found) {
     VmMethod method = world.linkedMethod(subject);
-    return method == null
+    return method == null || (isNativeIntrinsic(method) && Rebindings.isUndecided(method))
         ? Verdict.NOT_YET
         : settled(
             digest.is(method.bytecode().digest()) && !isExcluded(method) && !isBoundAnew(method));
@@ -43,11 +43,18 @@ public final class SameBytecode extends NameClaim {
     if (isBoundAnew(method)) {
       return "a library has bound it to a function of its own";
     }
+    if (isNativeIntrinsic(method) && Rebindings.isUndecided(method)) {
+      return "it has not been called yet, and may then be bound to another function";
+    }
     return isExcluded(method) ? "this JVM's options keep C2 off it" : "it has other bytecode";
   }
 
   private static boolean isBoundAnew(VmMethod method) {
-    return method.codeSize() == 0 && method.hasIntrinsic() && ForeignCode.isBehind(method);
+    return isNativeIntrinsic(method) && Rebindings.isForeign(method);
+  }
+
+  private static boolean isNativeIntrinsic(VmMethod method) {
+    return method.codeSize() == 0 && method.hasIntrinsic();
   }
 
   /** A native method runs the same whether its callers are compiled or not. */

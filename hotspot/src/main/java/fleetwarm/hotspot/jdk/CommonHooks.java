@@ -46,6 +46,16 @@ public class CommonHooks {
           + " _ZN12ConstantPool13klass_at_impl"
           + " <_ZN12ConstantPool12klass_ref_atE"
           + " <_ZN12ConstantPool24resolve_constant_at_impl";
+  public static final String REDEFINED_BYTECODE =
+      "_ZN8Rewriter7rewriteEP13InstanceKlassP10JavaThread"
+          + " _ZN18VM_RedefineClasses23load_new_class_versionsE";
+  public static final String CHOICE_OF_EVENTS =
+      "_ZN8JvmtiEnv24SetEventNotificationModeE14jvmtiEventMode10jvmtiEventP8_jobjectz"
+          + " jvmti_SetEventNotificationMode";
+  public static final String CHOICE_OF_CALLBACKS =
+      "_ZN8JvmtiEnv17SetEventCallbacksEPK19jvmtiEventCallbacksi" + " jvmti_SetEventCallbacks";
+  public static final String UNBINDING =
+      "_ZN6Method21clear_native_functionEv" + " jni_UnregisterNatives";
   public static final String THREAD_START =
       "_ZN9JavaCalls12call_virtualEP9JavaValue6HandleP5KlassP6SymbolS6_P10JavaThread"
           + " _ZL12thread_entry";

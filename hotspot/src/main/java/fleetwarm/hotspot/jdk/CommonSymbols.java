@@ -237,6 +237,8 @@ public class CommonSymbols {
       "_ZN11JvmtiExport19_can_walk_any_spaceE";
   public static final String JVMTI_EXPORT_REDEFINITION_COUNT =
       "_ZN11JvmtiExport19_redefinition_countE";
+  public static final String JVMTI_EXPORT_SHOULD_POST_NATIVE_METHOD_BIND =
+      "_ZN11JvmtiExport31_should_post_native_method_bindE";
   public static final String JVMTI_INTERFACE = "jvmti_Interface";
   public static final String JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES =
       "_ZN21JvmtiGetLoadedClasses16getLoadedClassesEP8JvmtiEnvPiPPP7_jclass";
@@ -276,6 +278,7 @@ public class CommonSymbols {
   public static final String METHOD_JMETHOD_ID = "_ZN6Method10jmethod_idEv";
   public static final String METHOD_LOAD_SIGNATURE_CLASSES =
       "_ZN6Method22load_signature_classesERK12methodHandleP10JavaThread";
+  public static final String METHOD_HAS_NATIVE_FUNCTION = "_ZNK6Method19has_native_functionEv";
   public static final String METHOD_REGISTER_NATIVE =
       "_ZN6Method15register_nativeEP5KlassP6SymbolS3_PhP10JavaThread";
   public static final String METHOD_SET_NATIVE_FUNCTION = "_ZN6Method19set_native_functionEPhb";

@@ -10,7 +10,8 @@ import fleetwarm.hotspot.machine.Procedure.Word;
  * Writes the code that maps the file with libjvm.so's symbol table, for the agent and for {@code
  * heap.so}. That is the library itself, or else a file in one of the places where debuggers look,
  * with its build id and the checksum in its {@code .gnu_debuglink}. A file that is cut short, or
- * whose table contradicts its sections or has two variables in one place, counts as none.
+ * whose table contradicts its sections, has two variables in one place or leaves a function without
+ * a name, counts as none.
  */
 public abstract class SymbolFile {
   // What the procedure finds: the mapped file, the rows of its table, and their names.
@@ -33,6 +34,7 @@ public abstract class SymbolFile {
   private static final int FILLED_WITH_ZEROS = 0x8022;
   private static final int IS_WRITTEN = 1;
   private static final int UNWINDING = 0x6474E550;
+  private static final int ALIGNMENT_BITS = 4;
   private static final int MOST_VARIABLE_BYTES = 64 << 20;
   private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
   private static final int NOTE_HEADER = 16;
@@ -119,6 +121,9 @@ public abstract class SymbolFile {
     p.store(found, NAMES, contentOf(ofNames, file, length, unmap));
     checkRows(p.load(ofNames, SECTION_SIZE), sections, p.load(file, 0x3C, 2), unmap);
     checkVariables(sections, p.load(file, 0x3C, 2), unmap);
+    // Any other file has a checksum, or has taken the library's place and is refused for that.
+    p.jumpUnlessZero(p.low(call(p, "memcmp", file, p.argument(1), Word.of(Native.PAGE)), 4), done);
+    checkFunctions(unmap);
     p.jump(done);
     p.mark(unmap);
     call(p, "munmap", file, length);
@@ -219,12 +224,7 @@ public abstract class SymbolFile {
     p.mark(measured);
     Word span = p.subtract(high, low);
     p.jumpIf(span, Test.NOT_BELOW, Word.of(MOST_VARIABLE_BYTES), damaged);
-    // A large block from malloc would change how the C library serves the service's.
-    Word access = Word.of(Native.READ | Native.WRITE);
-    Word taken =
-        call(
-            p, "mmap", Word.ZERO, span, access, Word.of(FILLED_WITH_ZEROS), Word.of(-1), Word.ZERO);
-    p.jumpIf(taken, Test.EQUAL, Word.of(-1), damaged);
+    Word taken = zeros(span, damaged);
     Word row = p.add(p.load(found, ROWS), -ROW_BYTES);
     Word end = p.load(found, ROWS_END);
     Label next = p.here();
@@ -243,6 +243,74 @@ public abstract class SymbolFile {
   }
 
   /**
+   * A row that has moved onto another function leaves its own without a name. The linker's stubs
+   * have none either, but lie before or behind all functions.
+   */
+  private void checkFunctions(Label damaged) {
+    Label marked = p.label();
+    Label done = p.label();
+    Word base = p.argument(1);
+    Word table = unwindingOf(p, base, damaged);
+    Word end = p.add(table, p.shift(p.load(table, 8, 4), 3));
+    Word span = p.add(p.subtract(functionAt(p, table, p.add(end, -8)), base), 1);
+    Word bytes = p.add(p.shift(span, -ALIGNMENT_BITS), 1);
+    Word isNamed = zeros(bytes, damaged);
+    Word low = p.variable(span);
+    Word high = p.variable(Word.ZERO);
+    Word row = p.add(p.load(found, ROWS), -ROW_BYTES);
+    Word lastRow = p.load(found, ROWS_END);
+    Label nextRow = p.here();
+    p.set(row, p.add(row, ROW_BYTES));
+    p.jumpIf(row, Test.EQUAL, lastRow, marked);
+    Word place = p.load(row, 8);
+    p.jumpIf(place, Test.NOT_BELOW, span, nextRow);
+    p.store(p.add(isNamed, p.shift(place, -ALIGNMENT_BITS)), 0, Word.ONE, 1);
+    p.jumpIf(p.and(p.load(row, 4, 1), 0xF), Test.UNEQUAL, Word.of(2), nextRow); // STT_FUNC
+    p.jumpIfZero(p.load(row, 16), nextRow);
+    p.set(low, p.lesser(low, place));
+    p.jumpIf(place, Test.BELOW, high, nextRow);
+    p.set(high, place);
+    p.jump(nextRow);
+
+    p.mark(marked);
+    Word entry = p.add(table, -8);
+    Label next = p.here();
+    p.set(entry, p.add(entry, 8));
+    p.jumpIf(entry, Test.EQUAL, end, done);
+    Word start = p.subtract(functionAt(p, table, entry), base);
+    p.jumpIf(start, Test.BELOW, low, next);
+    p.jumpIf(high, Test.BELOW, start, next);
+    p.jumpUnlessZero(p.load(p.add(isNamed, p.shift(start, -ALIGNMENT_BITS)), 0, 1), next);
+    p.mark(done);
+    call(p, "munmap", isNamed, bytes);
+    p.jumpIf(entry, Test.UNEQUAL, end, damaged);
+  }
+
+  /** A large block from malloc would change how the C library serves the service's. */
+  private Word zeros(Word bytes, Label failed) {
+    Word access = Word.of(Native.READ | Native.WRITE);
+    Word flags = Word.of(FILLED_WITH_ZEROS);
+    Word block = call(p, "mmap", Word.ZERO, bytes, access, flags, Word.of(-1), Word.ZERO);
+    p.jumpIf(block, Test.EQUAL, Word.of(-1), failed);
+    return block;
+  }
+
+  /** Its entries are the distances from its own start to a function, and to that one's record. */
+  private static Word unwindingOf(Procedure p, Word base, Label none) {
+    Word segments = p.add(base, p.load(base, 0x20)); // e_phoff
+    Word segment = p.add(segments, p.multiply(p.load(base, 0x38, 2), Word.of(56)));
+    Label next = p.here();
+    p.jumpIf(segment, Test.EQUAL, segments, none);
+    p.set(segment, p.add(segment, -56));
+    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, Word.of(UNWINDING), next);
+    return p.add(base, p.load(segment, 0x10));
+  }
+
+  private static Word functionAt(Procedure p, Word table, Word entry) {
+    return p.add(table, p.withSign(p.load(entry, 12, 4)));
+  }
+
+  /**
    * {@code (base, row)} of the loaded library. Gives 0 for a function's row unless the library's
    * sorted table for unwinding has one of that size at that address.
    */
@@ -254,15 +322,7 @@ public abstract class SymbolFile {
     Word base = p.argument(0);
     Word row = p.argument(1);
     p.jumpIf(p.and(p.load(row, 4, 1), 0xF), Test.UNEQUAL, Word.of(2), yes); // STT_FUNC
-    Word segments = p.add(base, p.load(base, 0x20)); // e_phoff
-    Word segment = p.add(segments, p.multiply(p.load(base, 0x38, 2), Word.of(56)));
-    Label nextSegment = p.here();
-    p.jumpIf(segment, Test.EQUAL, segments, no);
-    p.set(segment, p.add(segment, -56));
-    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, Word.of(UNWINDING), nextSegment);
-
-    // Its entries are the distances from its own start to a function, and to that one's record.
-    Word table = p.add(base, p.load(segment, 0x10));
+    Word table = unwindingOf(p, base, no);
     Word wanted = p.add(base, p.load(row, 8));
     Word low = p.variable(Word.ZERO);
     Word high = p.load(table, 8, 4);
@@ -270,7 +330,7 @@ public abstract class SymbolFile {
     p.jumpIf(low, Test.EQUAL, high, no);
     Word middle = p.shift(p.add(low, high), -1);
     Word entry = p.add(table, p.shift(middle, 3));
-    Word start = p.add(table, p.withSign(p.load(entry, 12, 4)));
+    Word start = functionAt(p, table, entry);
     p.jumpIf(start, Test.EQUAL, wanted, match);
     Label above = p.label();
     p.jumpIf(start, Test.BELOW, wanted, above);

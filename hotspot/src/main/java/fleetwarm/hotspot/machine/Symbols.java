@@ -17,6 +17,7 @@ public final class Symbols {
 
   private static final int FUNCTION = 2;
   private static final int ROW = 24;
+  private static final String[] TWINS = {"C1E", "C2E", "D1E", "D2E"};
 
   private static final int UNMAP = 11;
   private static final int REMAP = 25;
@@ -128,11 +129,23 @@ public final class Symbols {
   }
 
   private static Symbol symbolAt(long row, String name) {
-    if (Native.call(IS_SOUND, Libjvm.BASE, row, 0) == 0) {
+    if (Native.call(IS_SOUND, Libjvm.BASE, row, 0) == 0 || !agreesWithTwins(row, name)) {
       throw new UnsupportedJvm(
           "its libjvm.so has a damaged symbol table, at ".concat(name), "Install this JDK again");
     }
     return uncheckedAt(row, name);
+  }
+
+  /** A constructor or destructor has two names, so it keeps one if the other's row has moved. */
+  private static boolean agreesWithTwins(long row, String name) {
+    for (int i = 0; i < TWINS.length; i++) {
+      if (name.contains(TWINS[i])) {
+        String twin = name.replace(TWINS[i], TWINS[i ^ 1]);
+        long other = next(0, twin, twin.length() + 1);
+        return other == 0 || Raw.word(other + 8) == Raw.word(row + 8);
+      }
+    }
+    return true;
   }
 
   private static Symbol uncheckedAt(long row, String name) {

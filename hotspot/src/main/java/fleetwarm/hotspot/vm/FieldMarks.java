@@ -45,6 +45,7 @@ public final class FieldMarks {
   public static boolean trust(VmField field) {
     long marks = field.status();
     return (!field.isStatic() || Raw.word(field.holder.klass + NATIVE_IDS) == 0)
+        && !field.hasGainedAStore()
         && (Raw.UNSAFE.getByteVolatile(null, marks) & LOCATED) == 0
         && (Raw.UNSAFE.getAndBitwiseOrByte(null, marks, (byte) TRUSTED) & LOCATED) == 0;
   }

@@ -20,6 +20,9 @@ public final class VmField {
   private static final long BYTES = VmTables.offset("Array<u1>::_data");
   private static final int STABLE = bit("stable");
 
+  /** In older class files, any of a class's methods may store into its finals. */
+  private static final int FIRST_WITH_TRUE_FINALS = 53;
+
   /** Each of these flags is followed by one more number. */
   private static final int WITH_NUMBER = bit("initialized") | bit("generic") | bit("contended");
 
@@ -130,6 +133,26 @@ public final class VmField {
   /** Tells whether it is a final that the compilers take for a field that can change. */
   public boolean isUnfolded() {
     return (Raw.u1(status()) & Unpublished.FIELD_FINAL_IS_WRITTEN_LATER) != 0;
+  }
+
+  /** For a redefinition that has come before the hook on those. */
+  boolean hasGainedAStore() {
+    if (holder.pool.classFileVersion() >= FIRST_WITH_TRUE_FINALS
+        || !VmClass.hasBeenRedefined(holder.mirror())) {
+      return false;
+    }
+    for (int i = 0; i < holder.methodCount(); i++) {
+      VmMethod method = holder.method(i);
+      if (method.codeSize() > 0 && !method.name().equals(isStatic() ? "<clinit>" : "<init>")) {
+        for (VmSite site : method.bytecode().sites()) {
+          if (site.opcode == (isStatic() ? Bytecode.PUTSTATIC : Bytecode.PUTFIELD)
+              && site.memberName().equals(name())) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Has the compilers take it for a field that can change. Reflection sees no difference. */

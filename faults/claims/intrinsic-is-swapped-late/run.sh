@@ -1,0 +1,60 @@
+#!/bin/sh
+# Shared code keeps the intrinsic of a native method that gets another function once that code has gone in.
+# shellcheck disable=SC2086
+. "$(dirname "$0")/../../lib/common.sh"
+. "$here/../../lib/claims/claims.sh"
+gcc -shared -fPIC -I"$JAVA_HOME/include" -I"$JAVA_HOME/include/linux" -o swap.so "$here/swap.c" 2>gcc.log || broken "$(cat gcc.log)"
+cat >Main.java <<'END'
+import java.lang.reflect.Array;
+public class Main {
+  static native void listen();
+
+  static native void unbind(Class<?> type);
+
+  static native void registerAgain();
+
+  static int length(int[] numbers) { return numbers == null ? 0 : Array.getLength(numbers); }
+
+  static boolean isFixed() { return System.currentTimeMillis() == 42; }
+
+  static int twice(int x) { return 2 * x; }
+
+  public static void main(String[] a) throws Exception {
+    System.load(new java.io.File("swap.so").getAbsolutePath());
+    String way = a[1];
+    boolean isBound = way.equals("never") || way.equals("unbound");
+    if (isBound) Array.getLength(a);
+    boolean listensEarly = !way.equals("never") && !way.equals("late");
+    if (listensEarly) listen();
+    for (int i = Integer.parseInt(a[0]); i > 0; i--) twice(isFixed() ? 0 : length(isBound && i % 2 == 0 ? new int[i % 7] : null));
+    System.in.read();
+    if (way.equals("late")) listen();
+    if (way.equals("unbound")) unbind(Array.class);
+    if (way.equals("registered")) registerAgain();
+    System.out.println(length(new int[3]) + " numbers, and the clock is fixed: " + isFixed());
+  }
+}
+END
+compile classes Main.java
+jvm="$jvm --enable-native-access=ALL-UNNAMED -cp classes"
+seed Main 300000 never
+plain Main 20 never
+warm Main.length Main 20 never
+control "with no agent"
+swapped() {
+  plain Main 20 $1
+  grep -q "$2" expected || broken "plain java keeps its function: $(cat expected expected.err)"
+}
+swapped first ^42
+warm_and_judged Main.twice Main.length 'another function' Main 20 first
+compare "an agent listens from the start, and the first call comes late"
+swapped late ^42
+warm Main.length Main 20 late
+compare "an agent begins to listen before the first call"
+swapped unbound ^42
+warm Main.length Main 20 unbound
+compare "the method is unbound, and bound again"
+swapped registered true
+warm Main.isFixed Main 20 registered
+compare "the JDK registers its function again"
+finish
