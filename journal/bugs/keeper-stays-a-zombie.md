@@ -1,11 +1,18 @@
-# The keeper of a large pack stays a zombie (open)
+# The keeper of a large pack stayed a zombie
 
 **Found by** a model reviewer as [a lead](../reviews/foreign-code-keeper-and-locks.md#leads), and shown by a model tester at 74232d59.
 
-**Shows as.** In a container whose first process reaps no orphans, three warm jobs left three zombies. With a pack of under 4 MiB they left none. A worker's JVM that starts jobs is such a first process, and so is `sleep` under `docker exec`. Each zombie counts against the container's limit on processes.
+**Showed as.** In a container whose first process reaps no orphans, three warm jobs left three zombies. A worker's JVM that starts jobs is such a first process, and so is `sleep` under `docker exec`.
 
-**Breaks** the manual's word that this process ends with the service. [Plain starts](plain-probes-leave-zombies.md) had the same fault.
+**Cause.** The keeper is an orphan, and was a thread only if the JVM itself was the first process.
 
-**Cause.** `KeeperProgram.asProcess` forks to be an orphan. `Keeper.launch` takes a thread only if the JVM itself is the first process.
+**Fix.** It is a process only if the first process has the name of a known init or shell.
 
-**Test.** `faults/agent/keeper-stays-a-zombie`, an expected failure.
+| Not built | Why |
+| --- | --- |
+| A child that the JVM reaps at its exit | The service would see it, and a killed JVM would leave it all the same. |
+| To ask whether the first process handles `SIGCHLD` | The first process of our own machine does not, and reaps. |
+
+**Cost.** Under any other first process, [a frozen disk](frozen-disk-holds-up-an-instance.md) can hold up the JVM's exit, as it does where the JVM is the first.
+
+**Test.** `faults/agent/keeper-stays-a-zombie`. The two cases that need a keeper's process now run as their own first process.

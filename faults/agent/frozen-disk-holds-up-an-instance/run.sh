@@ -2,7 +2,7 @@
 # While the disk of /var/tmp is frozen, an instance keeps revoked code and cannot end, though its service never uses that disk.
 # It needs root and a loop device. If it is killed amid the freeze, thaw that device by hand, so it is not for every run.
 # shellcheck disable=SC2317
-[ -n "${HAS_OWN_MOUNTS-}" ] || HAS_OWN_MOUNTS=1 exec unshare -m "$0" "$@"
+[ -n "${HAS_OWN_MOUNTS-}" ] || HAS_OWN_MOUNTS=1 exec unshare -mpf --mount-proc --kill-child sh "$0" "$@"
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../overlay-in-memory-passes-for-a-disk/cellar.sh"
 { truncate -s 3G disk && mkfs.ext4 -q disk && mkdir mounted && mount -o loop disk mounted && mount --bind mounted /var/tmp; } ||

@@ -1,6 +1,8 @@
 #!/bin/sh
 # The service's own process writes the file of entries, and so could not end while that disk is frozen.
 # shellcheck disable=SC2317,SC2086
+# This shell is the first process, and reaps orphans.
+[ $$ = 1 ] || exec unshare -rpf --mount-proc --kill-child sh "$0" "$@"
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../overlay-in-memory-passes-for-a-disk/cellar.sh"
 unshare -rpf true || broken "it needs user namespaces"

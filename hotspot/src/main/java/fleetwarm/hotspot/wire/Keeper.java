@@ -1,7 +1,12 @@
 package fleetwarm.hotspot.wire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import fleetwarm.hotspot.machine.Native;
 import fleetwarm.hotspot.machine.Raw;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * wait. So no thread of the service's process may make them. What is to be written is handed over
  * on a <em>tray</em>, which is a file in memory. One thread at a time may use a keeper.
  *
- * <p>A container's first process cannot end before all others, and would find the keeper among its
- * children. There the keeper is a thread, as it is if {@code heap.so} cannot be run.
+ * <p>It ends as an orphan, which stays a zombie unless the first process reaps it. So under any but
+ * a known one the keeper is a thread, as it is if {@code heap.so} cannot be run.
  */
 public final class Keeper {
   private static final long PATIENCE_NS = 500_000_000;
   private static final int NONE = -1;
+  private static final String REAPERS =
+      " systemd init tini tini-static docker-init dumb-init catatonit pause s6-svscan sh bash ";
 
   // System calls, and their constants.
   private static final int PWRITE = 18;
@@ -120,7 +127,7 @@ public final class Keeper {
     }
     socket = Raw.i4(buffer);
     int itsSocket = Raw.i4(buffer + Integer.BYTES);
-    if (Linux.pid() != 1 && startProcess(itsSocket)) {
+    if (Linux.pid() != 1 && areOrphansReaped() && startProcess(itsSocket)) {
       Linux.call(Linux.CLOSE, itsSocket, 0, 0);
       return true;
     }
@@ -131,6 +138,14 @@ public final class Keeper {
       Linux.call(Linux.CLOSE, itsTray, 0, 0);
     }
     return isThread;
+  }
+
+  private static boolean areOrphansReaped() {
+    try (InputStream name = new FileInputStream("/proc/1/comm")) {
+      return REAPERS.contains(" " + new String(name.readAllBytes(), ISO_8859_1).trim() + " ");
+    } catch (IOException hidden) {
+      return true; // Only a host hides its first process.
+    }
   }
 
   private boolean startProcess(int itsSocket) {
