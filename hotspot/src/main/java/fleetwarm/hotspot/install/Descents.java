@@ -24,13 +24,17 @@ import fleetwarm.hotspot.vm.VmProcedure;
  * Keeps a deep recursion within its stack once its shared code is gone. Plain {@code java} may long
  * have had C2's code for it, and the frames of the interpreter and of C1 can be ten times as large.
  * So a thread that reports such a method from deep in its stack, and has many frames of it there,
- * waits for this JVM's C2.
+ * waits for this JVM's C2. So it does for any recursion that has had the calls for C2, which we may
+ * have held back meanwhile.
  */
 public final class Descents {
   // Spare bits among a method's flags, below those of a seeder's marks.
   private static final int WAS_SHARED = 1 << 27;
   static final int HANDED_OVER = 1 << 26;
   private static final int HAD_LARGE_FRAME = 1 << 25;
+
+  /** Not 0 once a wait for a method that was never shared has been in vain. */
+  private static final Word C2_IS_STUCK = Word.of(Raw.allocate(Long.BYTES));
 
   /**
    * A thread is deep in its stack if it uses more than one part in 2 to this power. {@link
@@ -80,6 +84,9 @@ public final class Descents {
       }
       Reports.OF_INTERPRETER.add(hearing(Reports.OF_INTERPRETER));
       Reports.OF_C1.add(hearing(Reports.OF_C1));
+      if (VmCompilers.hasCompilerFor(Header.TOP_LEVEL)) {
+        Reports.OF_C1.add(catchingUp());
+      }
       new Detours().redirect(Hook.COUNTER_OF_C1, reportingInTime());
       DepthChecks.install();
       areWatched = true;
@@ -194,8 +201,8 @@ public final class Descents {
     Maturity.waiveForGood(p); // Or C2 would not inline the cycle, after so few calls.
     p.mark(ask);
     // The VM ignores the first request if the method is waiting for C1.
-    await(p, handle, Header.TOP_LEVEL, thread, waits, tooLong);
-    await(p, handle, Header.TOP_LEVEL, thread, waits, tooLong);
+    await(p, handle, Word.of(Header.TOP_LEVEL), thread, waits, tooLong);
+    await(p, handle, Word.of(Header.TOP_LEVEL), thread, waits, tooLong);
     p.jumpIf(waits, Test.EQUAL, Word.of(MOST_WAITS), usual);
     // If the VM heard this report now, it could have C1's code displace C2's.
     p.give(Word.ZERO);
@@ -204,6 +211,45 @@ public final class Descents {
     p.setBits(method, VmMethod.FLAGS, WAS_SHARED, false);
     p.mark(usual);
     p.passTo(reports.next());
+    return p.finish();
+  }
+
+  /**
+   * For a recursion with no shared code. The brake and the {@link Stopgaps} keep it in C1's code
+   * for far more calls than plain {@code java} would. Without a profile, C2's frames would be as
+   * large as those, so it first waits for code that makes one.
+   */
+  private static long catchingUp() {
+    long hot = VmFlags.get("Tier3InvocationThreshold") + VmFlags.get("Tier4InvocationThreshold");
+    Procedure p = new Procedure();
+    Label usual = p.label();
+    Label tooLong = p.label();
+    Label hasProfile = p.label();
+    Word handle = p.argument(0);
+    Word method = p.load(handle, 0);
+    Word thread = p.argument(6);
+    jumpIfUsesLess(p, thread, DEEP_SHIFT, usual);
+    Word others = flagOf(p, method, WAS_SHARED | Unpublished.METHOD_NOT_FOR_C2);
+    p.jumpUnlessZero(p.or(others, p.load(C2_IS_STUCK, 0)), usual);
+    p.jumpIf(MethodState.callsOf(p, method), Test.BELOW, Word.of(hot), usual);
+    jumpUnlessItRecurs(p, method, p.argument(5), thread, usual);
+    Word waits = p.variable(Word.of(MOST_WAITS));
+    Word level = p.variable(Word.of(Header.TOP_LEVEL));
+    Word code = p.load(method, VmMethod.CODE); // The frame that reports may have older code.
+    p.jumpIfZero(code, usual);
+    p.jumpIf(p.load(code, Header.LEVEL, 1), Test.EQUAL, level, usual);
+    p.jumpIf(p.load(code, Header.LEVEL, 1), Test.EQUAL, Word.of(WITH_PROFILE), hasProfile);
+    p.set(level, Word.of(WITH_PROFILE));
+    p.mark(hasProfile);
+    Maturity.waiveForGood(p);
+    await(p, handle, level, thread, waits, tooLong);
+    await(p, handle, level, thread, waits, tooLong);
+    p.jumpIf(waits, Test.EQUAL, Word.of(MOST_WAITS), usual);
+    p.give(Word.ZERO);
+    p.mark(tooLong);
+    p.store(C2_IS_STUCK, 0, Word.ONE);
+    p.mark(usual);
+    p.passTo(Reports.OF_C1.next());
     return p.finish();
   }
 
@@ -227,7 +273,7 @@ public final class Descents {
     jumpIfShallow(p, method, thread, usual);
     jumpIfStacksAreWide(p, usual);
     jumpUnlessItRecurs(p, method, Word.ZERO, thread, usual);
-    await(p, handle, WITH_PROFILE, thread, p.variable(Word.of(MOST_WAITS)), tooLong);
+    await(p, handle, Word.of(WITH_PROFILE), thread, p.variable(Word.of(MOST_WAITS)), tooLong);
     p.jump(usual);
     p.mark(tooLong);
     p.store(wasInVain, 0, Word.ONE);
@@ -301,9 +347,9 @@ public final class Descents {
   }
 
   private static void await(
-      Procedure p, Word handle, int level, Word thread, Word waits, Label tooLong) {
+      Procedure p, Word handle, Word level, Word thread, Word waits, Label tooLong) {
     Label done = p.label();
-    VmCompilers.request(p, handle, Word.of(level), thread);
+    VmCompilers.request(p, handle, level, thread);
     Label again = p.here();
     p.jumpIfZero(flagOf(p, p.load(handle, 0), Unpublished.METHOD_QUEUED), done);
     VmProcedure.leaveVm(p, thread);

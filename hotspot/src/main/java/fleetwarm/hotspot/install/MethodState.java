@@ -3,6 +3,8 @@ package fleetwarm.hotspot.install;
 import fleetwarm.hotspot.code.Header;
 import fleetwarm.hotspot.jdk.Description.Unpublished;
 import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure;
+import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.VmTables;
@@ -35,6 +37,19 @@ public record MethodState(int level, long calls) {
     long profile = Raw.UNSAFE.getLongVolatile(null, method.address + PROFILE);
     long calls = counters == 0 ? 0 : Raw.i4(counters + CALLS) >>> 1;
     return calls + (profile == 0 ? 0 : Raw.i4(profile + Unpublished.PROFILE_CALLS) >>> 1);
+  }
+
+  /** The same for a hook. */
+  static Word callsOf(Procedure p, Word method) {
+    Word calls = p.variable(Word.ZERO);
+    for (long[] place : new long[][] {{COUNTERS, CALLS}, {PROFILE, Unpublished.PROFILE_CALLS}}) {
+      Label none = p.label();
+      Word counts = p.load(method, place[0]);
+      p.jumpIfZero(counts, none);
+      p.set(calls, p.add(calls, p.shift(p.load(counts, place[1], 4), -1)));
+      p.mark(none);
+    }
+    return calls;
   }
 
   /**
