@@ -4,6 +4,9 @@ import fleetwarm.hotspot.capture.Refusal.Reason;
 import fleetwarm.hotspot.claims.Exported;
 import fleetwarm.hotspot.claims.Nestmates;
 import fleetwarm.hotspot.claims.Visible;
+import fleetwarm.hotspot.jdk.Description.Unexported;
+import fleetwarm.hotspot.machine.Native;
+import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.names.AtSite;
 import fleetwarm.hotspot.names.Name;
 import fleetwarm.hotspot.vm.Bytecode;
@@ -13,6 +16,7 @@ import fleetwarm.hotspot.vm.Vm;
 import fleetwarm.hotspot.vm.VmClass;
 import fleetwarm.hotspot.vm.VmLoader;
 import fleetwarm.hotspot.vm.VmMethod;
+import fleetwarm.hotspot.vm.VmProcedure;
 import fleetwarm.hotspot.vm.VmSite;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
@@ -29,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * loader. Only C2's own record can show that a name needs no claim. See journal/unclaimed-facts.md.
  */
 final class Resolution {
+  private static final long ACCESS = accessCheck();
+
   private final Naming naming;
 
   Resolution(Naming naming) {
@@ -135,10 +141,22 @@ final class Resolution {
     }
     if (type != null
         && needsExport(type, user.mirror())
-        && Exported.isExported(type, user.mirror())) {
+        && (Exported.isExported(type, user.mirror()) || isAccessible(type, user))) {
       naming.claim(new Exported(naming.of(type), naming.of(user.mirror())));
     }
     return type;
+  }
+
+  /** The VM's own verdict, which is C2's. It hears of a new export before the module does. */
+  private static boolean isAccessible(Class<?> type, VmClass user) {
+    long from = VmClass.addressOf(user.mirror());
+    return (int) Native.run(ACCESS, type, null, from, VmClass.addressOf(type)) == 0;
+  }
+
+  private static long accessCheck() {
+    VmProcedure vm = new VmProcedure();
+    vm.give(vm.code.call(Unexported.REFLECTION_VERIFY_CLASS_ACCESS, vm.a, vm.b, Word.ZERO));
+    return vm.finish();
   }
 
   private @Nullable Class<?> type(String name, VmLoader loader, boolean asks) throws Refusal {

@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.capture;
 
 import fleetwarm.hotspot.capture.Refusal.Reason;
+import fleetwarm.hotspot.claims.Initialized;
 import fleetwarm.hotspot.record.Compilation;
 import fleetwarm.hotspot.record.Intrinsics;
 import fleetwarm.hotspot.record.Joining;
@@ -33,6 +34,11 @@ final class Skipped {
   /** Returns a method of each of their classes. A redefinition replaces all of a class's. */
   List<VmMethod> claim() throws Refusal {
     for (VmMethod method : compilation.replaced()) {
+      naming.of(Class.class); // Intrinsics read the fields that the VM adds to it.
+      if (method.isStatic()) {
+        // C2's view of the class may be older than the call's link.
+        naming.claim(new Initialized(naming.of(method.holder.mirror())));
+      }
       if (!addWithCallees(method)) {
         Intrinsics.decline(method);
         throw new Refusal(
@@ -69,11 +75,11 @@ final class Skipped {
   /**
    * Tells whether all are known to be the JDK's own. An intrinsic leaves a throw to the bytecode.
    */
-  private boolean addWithCallees(VmMethod method) {
+  private boolean addWithCallees(VmMethod method) throws Refusal {
     return add(method, /* withCallees= */ true);
   }
 
-  private boolean add(VmMethod method, boolean withCallees) {
+  private boolean add(VmMethod method, boolean withCallees) throws Refusal {
     if (met.get(method.address) != null) {
       return true;
     }
@@ -102,13 +108,10 @@ final class Skipped {
     return true;
   }
 
-  /**
-   * Where it is not known what a call reaches, only a JVM without other agents can vouch for it.
-   */
-  private boolean addTargets(VmSite call, VmMethod caller) {
+  private boolean addTargets(VmSite call, VmMethod caller) throws Refusal {
     IndirectCall targets = IndirectCall.at(call, naming.vm);
     if (targets == null) {
-      return !Jdk.isWatched();
+      throw new Refusal(Reason.INTRINSIC, "it is not known what " + caller + " calls");
     }
     for (IndirectCall passed : IndirectCall.onTheWayFrom(call)) {
       if (!addAll(passed, caller, /* withCallees= */ false)) {
@@ -118,7 +121,8 @@ final class Skipped {
     return addAll(targets, caller, /* withCallees= */ true);
   }
 
-  private boolean addAll(IndirectCall targets, VmMethod caller, boolean withCallees) {
+  private boolean addAll(IndirectCall targets, VmMethod caller, boolean withCallees)
+      throws Refusal {
     Class<?> type = classOf(targets.holder(), caller);
     if (type == null) {
       return !Jdk.isWatched();
@@ -134,7 +138,7 @@ final class Skipped {
   }
 
   /** C2 looks at each class whose method it puts in place of an abstract one. */
-  private boolean addCallees(VmSite call, VmMethod caller) {
+  private boolean addCallees(VmSite call, VmMethod caller) throws Refusal {
     Class<?> named = classOf(call.className(), caller);
     VmMethod callee = named == null ? null : selected(call, named);
     if (named == null || callee == null || !addWithCallees(callee)) {

@@ -62,6 +62,7 @@ final class Shapes {
       out.number(Raw.i4(klass + MODIFIERS));
     }
     out.number(isKept ? 0 : Raw.u1(Raw.word(klass + LOADER_DATA) + UNLOADS_ALONE));
+    out.number(mirror.isRecord() ? 1 : 0); // C2 then trusts its final fields.
     writeNest(type, out);
     writeMethods(type, out);
     List<VmField> fields = type.fields();
