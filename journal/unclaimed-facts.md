@@ -32,7 +32,7 @@ A claim is left out only if C2's own record shows that it did not use the fact, 
 | The instance's pool, if the seeder's loader gave the class | An archive resolves only supertypes by itself, and classes of the JDK's three loaders (`is_class_resolution_deterministic`). A namesake of a supertype refuses the entry. | Read; run: `archive-gives-a-supertype-for-a-namesake` |
 | A hidden class's own name | The VM resolves that entry to the class itself, which is claimed. | Recalled |
 | `Visible`, for the loader that defined the class | The claim on its shape names that loader. | |
-| `Visible`, for a name in `java/`, in a descriptor or in a class of the JDK's three loaders | Only the JDK defines such a class. A loader of the service's must still have given it for an instruction. | Recalled |
+| `Visible`, for a name in `java/`, in a descriptor or in a class of the JDK's three loaders | Only the JDK defines such a class (`check_prohibited_package`). A loader of the service's must still have given it for an instruction. | Read |
 | A descriptor's class that is not bound, and has no trusted namesake in the record | `get_klass_by_name_impl` has given C2 an unloaded class, or one of which it made no type. With a trusted namesake, the entry claims that or is refused. | Read |
 | A descriptor's class of which C2 made no type | See [the trusted classes](trusted-classes.md). A parameter of the compiled method whose class is missing refuses the entry. | Run: `late-parameter-class-crashes` |
 | That a constraint stays | It counts only if it is shared with an ancestor, as `purge_loader_constraints` drops one with fewer than two loaders. | Read; run: `constraint-goes-with-its-loader` |
@@ -43,8 +43,8 @@ A claim is left out only if C2's own record shows that it did not use the fact, 
 
 | No claim | Why none is needed | Checked |
 | --- | --- | --- |
-| `Exported`, within one module, between unnamed modules, or for `java.*` in `java.base` | Those are always readable and exported. Shapes name the module. | Recalled |
-| `Exported`, if the seeder's module does not export the class | `check_klass_accessibility` has failed, as exports only grow. If the pool has the class all the same, the instance's pool is claimed. | Read |
+| `Exported`, within one module, between unnamed modules, or for `java.*` in `java.base` | Those are always readable and exported. Shapes name the module. | Read: the table at `verify_class_access`. Run: both JDKs export each such package, but for one of JDK 21 with the manual's snippets. |
+| `Exported`, if the seeder's VM denies the access | `check_klass_accessibility` has failed, as exports only grow. Capture asks the VM too, which hears of an export before the `Module`. If the pool has the class all the same, the instance's pool is claimed. | Read |
 | A member's flags and package | Shapes have both. | |
 | `Nestmates`, if the VM has not found one host for both | The access has failed in `ciField` or `lookup_method`. | Read |
 | `Nestmates`, in the JDK | Its loaders always find the host, whose shape is claimed and lists the members. | |
@@ -66,7 +66,7 @@ A claim is left out only if C2's own record shows that it did not use the fact, 
 | --- | --- | --- |
 | A class that C2's view has as not initialized | C2 then inlines none of its methods (`should_not_inline`), and links no static call (`get_method_by_index_impl`). A field access or a `new` gets a barrier (`do_field_access`, `do_new`). A call that stays a call is resolved in the instance. | Read |
 | The holder of an instance method, other than the compiled one | Its receiver exists. | |
-| The classes whose methods an intrinsic skips | Their initializers are the JDK's, and run at their first real use. | |
+| The classes whose methods an intrinsic skips, other than a static intrinsic's own | Their initializers are the JDK's, and run at their first real use. | |
 
 ### Methods (`capture/Instructions`, `capture/Skipped`)
 
@@ -92,17 +92,24 @@ A woven method's digest no longer travels as an intrinsic's, because only byteco
 
 ## Not proven
 
-None of these was run. Hot plain `java` has the first three too.
+None of these was run.
 
-- **A native intrinsic whose function an agent swaps in JVMTI's event for bindings,** once the code has gone in. [An earlier swap](bugs/agent-swaps-an-intrinsics-function.md) and [`RegisterNatives`](bugs/intrinsic-is-bound-anew.md) are heard.
-- **The arithmetic behind Poly1305,** if the agent that weaves it is attached later. [The other calls of interfaces and handles](bugs/intrinsic-skips-a-callee-behind-a-handle.md) are followed.
 - **The JDK's loaders are taken to delegate.** A service could define a class in one of the JDK's packages in its own loader, through reflection on `ClassLoader`.
-- **Three races within one compile and its capture:** a parameter's class that fails to load and then loads; an export that the VM has and its `Module` not yet; and a class of the JDK's that is initialized after C2 has made its view, and has a static intrinsic.
-- **An early native agent** that changes a well-known class by an option, where an intrinsic reads a field of it and nothing names it.
-- **A plugin's record** that lacks its `Record` attribute in the instance, if its object is `--public`.
+- **A parameter's class that fails to load and then loads,** within one compile.
 - C2's optimizer was not searched for facts that it uses with no record of them.
 
-Two are known to be wrong: [a redefinition that adds a store into a final static](bugs/redefinition-adds-a-store-into-a-final.md), and [the message of a call that only shared code has run](bugs/hidden-method-at-a-call-that-only-shared-code-ran.md).
+One is known to be wrong: [the message of a call that only shared code has run](bugs/hidden-method-at-a-call-that-only-shared-code-ran.md).
+
+These stood here before. Only the first has a test.
+
+| Fact | Now |
+| --- | --- |
+| [A swapped intrinsic](bugs/intrinsic-is-swapped-late.md), and [a store that a redefinition adds](bugs/redefinition-adds-a-store-into-a-final.md) | Hooks hear them. |
+| The arithmetic behind Poly1305, for an agent that is attached later | Code with that intrinsic is not shared. |
+| An export that the VM has, and its `Module` not yet | Capture asks both. |
+| A static intrinsic whose class was initialized after C2 had made its view | It always claims that class to be initialized. |
+| The fields that the VM adds to `Class`, which an early native agent could move | Each intrinsic claims that class's shape. The other fields that intrinsics read lie in the classes of the methods that they skip. |
+| A plugin's record that lacks its `Record` attribute in the instance | A shape says whether the class is a record. |
 
 ## Entries of earlier releases
 

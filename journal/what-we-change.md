@@ -38,6 +38,7 @@ For a static variable, the readers are all functions that refer to it in the dis
 | --- | --- | --- |
 | Redirected calls in `libjvm.so` | Profilers, through `/proc/self/maps` | [The text stays one mapping.](bugs/profiler-cannot-start-beside-the-agent.md) |
 | Slots of C++ vtables | The JVM. `jhsdb` knows a class by its table's address, which stays. | Each page [gets the access that it had](bugs/agent-seals-a-profilers-page.md). |
+| Seven rows of the C library's symbols, once the service loads a library | Each library that is loaded later, `dlsym` and `dladdr` | [Each goes on to the C library's function.](vouching-for-libraries.md) |
 | The second mapping of `libjvm.so` | `jhsdb` | [Moved above the library](bugs/jhsdb-cannot-read-an-instance.md) |
 | Anonymous pages of code, and 64 spare bytes behind the JVM's first stubs | Profilers and crash reports, which have no name for them | Each procedure keeps a frame pointer. The pages stay writable. |
 | A page of a class archive, made writable in a seeder | Nobody: the copy is private | Harmless |

@@ -8,7 +8,7 @@
 
 **Fix.** It always looks.
 
-**Left.** A method that is first bound, and swapped, after the code has gone in. The JDK binds both clocks before `main`.
+**Left.** [A method that is first bound after the code has gone in](intrinsic-is-swapped-late.md), which has since been fixed.
 
 **Cost.** One `dladdr` for each claim on a native method with an intrinsic, now in every service. We did not time it.
 

@@ -15,6 +15,6 @@ Otherwise the JVM runs as plain `java`, and says why. To hash the table into the
 
 **Cost.** One more pass over the table in `heap.so`, and one on the agent's thread. [The list of our changes](../what-we-change.md#what-the-fixes-cost) has the time of a start.
 
-**What remains.** A variable that moves into the 3% of padding, a constant in `.rodata`, and a function that moves onto another of the same size still pass.
+**What remains.** [A variable that moves into the 3% of padding](symbol-in-padding-crashes-the-jvm.md) and a constant in `.rodata` still pass. So did [a function that moves onto another of the same size](symbol-of-another-function-crashes-the-jvm.md).
 
 **Test.** `faults/launcher/changed-symbol-crashes-the-jvm`.

@@ -1,11 +1,15 @@
-# A redefinition can add a store into a final static (open)
+# A redefinition could add a store into a final static
 
 **Found by** a model that listed [the facts with no claim](../unclaimed-facts.md). Another wrote the case.
 
-**Shows as.** An agent redefines a class of a file before version 53, so that a method stores into one of its final statics. The interpreter then reads 175, and shared code keeps 150.
+**Showed as.** An agent redefined a class of a file before version 53, so that a method stores into one of its final statics. The interpreter then read 175, and shared code kept 150.
 
-**Cause.** The VM marks a final that a method stores into when it links the class, and we fold no such field. A redefinition discards only the code that holds a method of that class, and not the code that has folded one of its fields.
+**Cause.** The VM marks a final that a method stores into when it links the class, and we fold no such field. It marks a new version too, but then keeps the old version's marks. And it discards only the code that holds a method of that class.
 
-**Not built.** To fold no static of an old class file would slow Netty and Guava, whose offsets are such fields. An entry could list a method of each such class, so that any redefinition discards it, and then trust none of that class's fields again. But agents retransform such classes as they start, and those entries would be lost for a store that no known agent adds.
+**Fix.** A hook compares the two versions' marks before the new one takes effect, and treats a newly marked field as one that the service has located. For a redefinition that came before the hook, a check of the claim reads the methods of an old class that has been redefined.
 
-**Test.** `faults/claims/redefinition-adds-a-store-into-a-final`, an expected failure.
+**Not built.** To distrust each old class that is redefined would cost Netty and Guava their entries beside any agent that retransforms them.
+
+**Cost.** One hook. A class loses entries only if it has gained such a store.
+
+**Test.** `faults/claims/redefinition-adds-a-store-into-a-final`, whose two orders we saw fail without the fix.

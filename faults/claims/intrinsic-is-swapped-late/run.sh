@@ -5,17 +5,12 @@
 . "$here/../../lib/claims/claims.sh"
 gcc -shared -fPIC -I"$JAVA_HOME/include" -I"$JAVA_HOME/include/linux" -o swap.so "$here/swap.c" 2>gcc.log || broken "$(cat gcc.log)"
 cat >Main.java <<'END'
-import java.lang.reflect.Array;
 public class Main {
   static native void listen();
 
   static native void unbind(Class<?> type);
 
-  static native void registerAgain();
-
-  static int length(int[] numbers) { return numbers == null ? 0 : Array.getLength(numbers); }
-
-  static boolean isFixed() { return System.currentTimeMillis() == 42; }
+  static int price(int bits) { return bits == 0 ? 0 : (int) Float.intBitsToFloat(bits); }
 
   static int twice(int x) { return 2 * x; }
 
@@ -23,15 +18,14 @@ public class Main {
     System.load(new java.io.File("swap.so").getAbsolutePath());
     String way = a[1];
     boolean isBound = way.equals("never") || way.equals("unbound");
-    if (isBound) Array.getLength(a);
+    if (isBound) Float.intBitsToFloat(0);
     boolean listensEarly = !way.equals("never") && !way.equals("late");
     if (listensEarly) listen();
-    for (int i = Integer.parseInt(a[0]); i > 0; i--) twice(isFixed() ? 0 : length(isBound && i % 2 == 0 ? new int[i % 7] : null));
+    for (int i = Integer.parseInt(a[0]); i > 0; i--) twice(price(isBound && i % 2 == 0 ? 0x40400000 + i : 0));
     System.in.read();
     if (way.equals("late")) listen();
-    if (way.equals("unbound")) unbind(Array.class);
-    if (way.equals("registered")) registerAgain();
-    System.out.println(length(new int[3]) + " numbers, and the clock is fixed: " + isFixed());
+    if (way.equals("unbound")) unbind(Float.class);
+    System.out.println(price(0x40400000) + " cents");
   }
 }
 END
@@ -39,22 +33,19 @@ compile classes Main.java
 jvm="$jvm --enable-native-access=ALL-UNNAMED -cp classes"
 seed Main 300000 never
 plain Main 20 never
-warm Main.length Main 20 never
+warm Main.price Main 20 never
 control "with no agent"
 swapped() {
   plain Main 20 $1
-  grep -q "$2" expected || broken "plain java keeps its function: $(cat expected expected.err)"
+  grep -q ^42 expected || broken "plain java keeps its function: $(cat expected expected.err)"
 }
-swapped first ^42
-warm_and_judged Main.twice Main.length 'another function' Main 20 first
+swapped first
+warm_and_judged Main.twice Main.price 'another function' Main 20 first
 compare "an agent listens from the start, and the first call comes late"
-swapped late ^42
-warm Main.length Main 20 late
+swapped late
+warm Main.price Main 20 late
 compare "an agent begins to listen before the first call"
-swapped unbound ^42
-warm Main.length Main 20 unbound
+swapped unbound
+warm Main.price Main 20 unbound
 compare "the method is unbound, and bound again"
-swapped registered true
-warm Main.isFixed Main 20 registered
-compare "the JDK registers its function again"
 finish

@@ -1,17 +1,14 @@
 #include <jvmti.h>
 #include <string.h>
 
-static jint length(void) { return 42; }
-
-static jlong clock(void) { return 42; }
+static jfloat price(void) { return 42; }
 
 static void JNICALL bound(jvmtiEnv *tool, JNIEnv *jni, jthread thread, jmethodID method,
                           void *function, void **instead) {
   (void)jni, (void)thread, (void)function;
   char *name;
   if ((*tool)->GetMethodName(tool, method, &name, 0, 0)) return;
-  if (!strcmp(name, "getLength")) *instead = length;
-  if (!strcmp(name, "currentTimeMillis")) *instead = clock;
+  if (!strcmp(name, "intBitsToFloat")) *instead = price;
 }
 
 JNIEXPORT jint JNICALL Agent_OnLoad(JavaVM *vm, char *options, void *unused) {
@@ -34,11 +31,4 @@ JNIEXPORT void JNICALL Java_Main_listen(JNIEnv *jni) {
 JNIEXPORT void JNICALL Java_Main_unbind(JNIEnv *jni, jclass main, jclass type) {
   (void)main;
   (*jni)->UnregisterNatives(jni, type);
-}
-
-// As the JDK does once, with its own functions.
-JNIEXPORT void JNICALL Java_Main_registerAgain(JNIEnv *jni) {
-  jclass system = (*jni)->FindClass(jni, "java/lang/System");
-  (*jni)->CallStaticVoidMethod(jni, system,
-                               (*jni)->GetStaticMethodID(jni, system, "registerNatives", "()V"));
 }

@@ -27,6 +27,7 @@ for name in _ZN9Arguments28max_heap_for_compressed_oopsEv _ZN19DeoptimizationSco
   other=$(awk -v size="$size" '$4 == "FUNC" && $3 == size && $8 ~ /^_ZNK/ { print $1; exit }' rows)
   [ -n "$row" ] && [ -n "$other" ] || broken "the table has no such pair"
   cp "$sound" $library
+  plain -jar Main.jar
   dd if="$sound" of=$library bs=1 skip=$((table + 24 * other + 8)) seek=$((table + 24 * row + 8)) count=8 conv=notrunc 2>/dev/null
   instance - -jar Main.jar
   sed -i -n '/SIG/s/ (.*//p; /^#/!p' got

@@ -7,15 +7,16 @@ import fleetwarm.hotspot.machine.Procedure.Label;
 import fleetwarm.hotspot.machine.Procedure.Word;
 import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
+import fleetwarm.hotspot.vm.AnyThread;
 import fleetwarm.hotspot.vm.VmProcedure;
 
 /**
- * The {@link Tripwires} for native code that the service can call, and of which we do not know what
- * it does: a library's, a downcall's, or that of {@code FileChannel.map}. It may hand over memory
- * that can fault.
+ * The {@link Tripwires} for native code that may hand the service memory that can fault: that of
+ * {@code FileChannel.map}, a downcall's, and a library's that maps a file or could do so unheard.
  *
- * <p>{@code heap.so} sees each binding of a native method, and keeps two flags and two hooks. Each
- * side writes its word before it reads the other's, so a check fails or a hook discards the code.
+ * <p>{@code heap.so} sees each binding of a native method and what libraries map, and keeps flags
+ * and hooks. Each side writes its word before it reads the other's, so a check fails or a hook
+ * discards the code.
  */
 public final class ForeignCode {
   // The places of those words.
@@ -23,7 +24,8 @@ public final class ForeignCode {
   public static final int IS_ONLY_THE_JDKS = Long.BYTES;
   public static final int BEFORE_BINDING = 2 * Long.BYTES;
   public static final int REGISTRAR = 3 * Long.BYTES;
-  public static final int WORDS = 4;
+  public static final int BEFORE_MAPPING = 4 * Long.BYTES;
+  public static final int WORDS = 5;
 
   // The origins of a function.
   public static final int HARMLESS = 0;
@@ -40,11 +42,13 @@ public final class ForeignCode {
     }
     long words = words();
     long withRawAccess = discardingRawAccesses(discard, words);
+    VmProcedure fromOutside = new VmProcedure();
+    fromOutside.code.call(withRawAccess);
+    long onAnyThread = AnyThread.functionFor(fromOutside.finish());
+    Raw.UNSAFE.putLongVolatile(null, words + BEFORE_MAPPING, onAnyThread);
     Raw.UNSAFE.putLongVolatile(null, words + BEFORE_BINDING, withRawAccess);
     if (!isAbsent()) {
-      VmProcedure now = new VmProcedure();
-      now.code.call(withRawAccess);
-      Native.run(now.finish(), null, null, 0, 0);
+      Native.call(onAnyThread, 0, 0, 0);
     }
   }
 

@@ -243,6 +243,7 @@ public class CommonSymbols {
   public static final String JVMTI_GET_LOADED_CLASSES_GET_LOADED_CLASSES =
       "_ZN21JvmtiGetLoadedClasses16getLoadedClassesEP8JvmtiEnvPiPPP7_jclass";
   public static final String JVM_FREE_MEMORY = "JVM_FreeMemory";
+  public static final String JVM_LOAD_LIBRARY = "JVM_LoadLibrary";
   public static final String JVM_MAX_MEMORY = "JVM_MaxMemory";
   public static final String JVM_STATE_BIND_MAP = "_ZN8JVMState8bind_mapEP13SafePointNode";
   public static final String JVM_REGISTER_NATIVE_ENTRY_POINT_METHODS =
@@ -312,6 +313,7 @@ public class CommonSymbols {
   public static final String OS_CREATE_THREAD = "_ZN2os13create_threadEP6ThreadNS_10ThreadTypeEm";
   public static final String OS_FREE = "_ZN2os4freeEPv";
   public static final String OS_TRIM_NATIVE_HEAP = "_ZN2os16trim_native_heapEPNS_13size_change_tE";
+  public static final String OS_DLL_LOAD = "_ZN2os8dll_loadEPKcPci";
   public static final String OS_POSIX_GET_INITIAL_STACK_SIZE =
       "_ZN2os5Posix22get_initial_stack_sizeENS_10ThreadTypeEm";
   public static final String PARALLEL_ARGUMENTS_CREATE_HEAP =
@@ -425,6 +427,7 @@ public class CommonSymbols {
   public static final String Z_GENERATION_OLD = "_ZN11ZGeneration4_oldE";
   public static final String Z_POOL_GET_MEMORY_USAGE =
       "_ZN25ZServiceabilityMemoryPool16get_memory_usageEv";
+  public static final String VM_EXIT_VM_EXITED = "_ZN7VM_Exit10_vm_exitedE";
 
   CommonSymbols() {}
 }

@@ -22,7 +22,7 @@ public final class Native {
       "Allow memory that is both writable and executable, in SELinux, systemd or the sandbox";
   private static final int ONLY_IF_LOADED = 5;
   private static final int WHOLE_PROCESS = 0;
-  private static final int MAP = 9;
+  static final int MAP = 9;
   private static final int PRIVATE_ANONYMOUS_EXACT = 0x22 | 0x100000;
 
   private Native() {}
@@ -183,9 +183,9 @@ public final class Native {
 
     static {
       long first = spareCode();
-      Raw.put(first, HexFormat.of().parseHex(CALL));
-      bind(Bound.class, "call", first);
-      bind(Bound.class, "syscall", place(HexFormat.of().parseHex(SYSCALL)));
+      Raw.put(first, HexFormat.of().parseHex(SYSCALL));
+      bind(Bound.class, "syscall", first);
+      bind(Bound.class, "call", place(HexFormat.of().parseHex(CALL)));
       long run = place(HexFormat.of().parseHex(RUN));
       bind(Bound.class, "run", run);
       bind(Bound.class, "fetch", run);
@@ -205,9 +205,8 @@ public final class Native {
     static synchronized long place(byte[] code) {
       if (free + code.length > end) {
         long size = Math.max(REGION, code.length);
-        long region =
-            call(function("mmap"), 0, size, READ | WRITE | EXECUTE, PRIVATE_ANONYMOUS, -1, 0);
-        if (region == -1) {
+        long region = syscall(MAP, 0, size, READ | WRITE | EXECUTE, PRIVATE_ANONYMOUS, -1, 0);
+        if (region < 0) {
           throw new UnsupportedJvm("the system refuses executable memory", ALLOW_CODE);
         }
         free = region;

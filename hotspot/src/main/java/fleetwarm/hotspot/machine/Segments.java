@@ -25,19 +25,11 @@ public abstract class Segments {
 
   private static final int REFUSED = 2;
 
-  // Of a dl_phdr_info, and of each of its segments.
-  private static final int OBJECT_BASE = 0;
-  private static final int OBJECT_SEGMENTS = 16;
-  private static final int OBJECT_SEGMENT_COUNT = 24;
-  private static final int SEGMENT_BYTES = 56;
-  private static final int SEGMENT_FLAGS = 4;
-  private static final int SEGMENT_START = 16;
-  private static final int SEGMENT_LENGTH = 40;
+  private static final int PROTECT = 10;
 
-  // A segment's types, and its flags.
-  private static final Word LOADED = Word.ONE;
+  // A segment's types, and a flag.
+  private static final Word LOADED = Word.of(LoadedObject.LOADED);
   private static final Word SEALED_ONCE_RELOCATED = Word.of(0x6474E552);
-  private static final int RUNS = 1;
   private static final int IS_WRITTEN = 2;
 
   // A call of futex that wakes nobody and adds 0 to a word. It fails unless that is writable.
@@ -46,7 +38,7 @@ public abstract class Segments {
   private static final Word ADD_ZERO = Word.of(1 << 28);
 
   private final Procedure p = new Procedure();
-  private final Word object = p.argument(0);
+  private final LoadedObject object = new LoadedObject(p, p.argument(0));
   private final Word request = p.argument(2);
 
   /** Calls a function of the C library's. */
@@ -66,9 +58,9 @@ public abstract class Segments {
     Label refused = p.label();
     Word address = p.load(request, ADDRESS);
     Word segment = around(address, elsewhere);
-    Word flags = p.load(segment, SEGMENT_FLAGS, 4);
-    Word first = p.add(p.load(object, OBJECT_BASE), p.load(segment, SEGMENT_START));
-    Word end = p.add(first, p.load(segment, SEGMENT_LENGTH));
+    Word flags = object.flagsOf(segment);
+    Word first = object.startOf(segment);
+    Word end = p.add(first, object.lengthOf(segment));
     p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, LOADED, sealed);
     p.jumpUnlessZero(p.and(flags, IS_WRITTEN), writable);
     p.set(end, p.add(end, Native.PAGE - 1));
@@ -83,15 +75,17 @@ public abstract class Segments {
     Word start = p.and(first, -Native.PAGE);
     Word length = p.subtract(p.and(end, -Native.PAGE), start);
     Word access =
-        p.or(Word.of(Native.READ), p.multiply(p.and(flags, RUNS), Word.of(Native.EXECUTE)));
-    Word error = call(p, "mprotect", start, length, p.or(access, Word.of(Native.WRITE)));
+        p.or(
+            Word.of(Native.READ),
+            p.multiply(p.and(flags, LoadedObject.RUNS), Word.of(Native.EXECUTE)));
+    Word error = p.syscall(PROTECT, start, length, p.or(access, Word.of(Native.WRITE)));
     p.jumpUnlessZero(p.low(error, 4), refused);
     Label close = p.label();
-    p.jumpIfZero(p.and(flags, RUNS), close);
+    p.jumpIfZero(p.and(flags, LoadedObject.RUNS), close);
     p.jumpUnlessZero(keepsCodeOpen(p), writable);
     p.mark(close);
     store(address);
-    call(p, "mprotect", start, length, access);
+    p.syscall(PROTECT, start, length, access);
     p.give(Word.of(WRITTEN));
     p.mark(writable);
     store(address);
@@ -118,19 +112,15 @@ public abstract class Segments {
    */
   private Word around(Word address, Label outside) {
     Label counts = p.label();
-    Word place = p.subtract(address, p.load(object, OBJECT_BASE));
-    Word first = p.load(object, OBJECT_SEGMENTS);
-    Word count = p.load(object, OBJECT_SEGMENT_COUNT, 2);
-    Word segment = p.add(first, p.multiply(count, Word.of(SEGMENT_BYTES)));
+    Word segment = object.behindSegments();
     Label next = p.here();
-    p.jumpIf(segment, Test.EQUAL, first, outside);
-    p.set(segment, p.add(segment, -SEGMENT_BYTES));
+    object.stepBack(segment, outside);
     Word type = p.load(segment, 0, 4);
     p.jumpIf(type, Test.EQUAL, LOADED, counts);
     p.jumpIf(type, Test.UNEQUAL, SEALED_ONCE_RELOCATED, next);
     p.mark(counts);
-    Word inSegment = p.subtract(place, p.load(segment, SEGMENT_START));
-    p.jumpIf(inSegment, Test.NOT_BELOW, p.load(segment, SEGMENT_LENGTH), next);
+    Word inSegment = p.subtract(address, object.startOf(segment));
+    p.jumpIf(inSegment, Test.NOT_BELOW, object.lengthOf(segment), next);
     return segment;
   }
 }

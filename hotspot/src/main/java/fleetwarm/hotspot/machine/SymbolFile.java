@@ -33,7 +33,6 @@ public abstract class SymbolFile {
   private static final int PRIVATE = 2;
   private static final int FILLED_WITH_ZEROS = 0x8022;
   private static final int IS_WRITTEN = 1;
-  private static final int UNWINDING = 0x6474E550;
   private static final int ALIGNMENT_BITS = 4;
   private static final int MOST_VARIABLE_BYTES = 64 << 20;
   private static final int NEVER_BLOCK_OR_INHERIT = 0x80800;
@@ -90,10 +89,10 @@ public abstract class SymbolFile {
     Label done = p.label();
     Word open = call(p, "open", path, Word.of(NEVER_BLOCK_OR_INHERIT));
     Word length = call(p, "lseek", open, Word.ZERO, Word.of(2)); // From the end.
-    Word file =
-        call(p, "mmap", Word.ZERO, length, Word.of(Native.READ), Word.of(PRIVATE), open, Word.ZERO);
+    Word access = Word.of(Native.READ);
+    Word file = p.syscall(Native.MAP, Word.ZERO, length, access, Word.of(PRIVATE), open, Word.ZERO);
     call(p, "close", open);
-    p.jumpIf(file, Test.EQUAL, Word.of(-1), failed);
+    p.jumpIf(file, Test.NOT_BELOW, Word.of(-Native.PAGE), failed);
     p.jumpIf(length, Test.BELOW, Word.of(Native.PAGE), unmap);
     p.jumpIfZero(note, fits);
     Word noteBytes = p.add(p.load(note, 4, 4), NOTE_HEADER);
@@ -250,9 +249,9 @@ public abstract class SymbolFile {
     Label marked = p.label();
     Label done = p.label();
     Word base = p.argument(1);
-    Word table = unwindingOf(p, base, damaged);
-    Word end = p.add(table, p.shift(p.load(table, 8, 4), 3));
-    Word span = p.add(p.subtract(functionAt(p, table, p.add(end, -8)), base), 1);
+    Word table = LoadedObject.at(p, base).unwinding(damaged);
+    Word end = LoadedObject.functionCount(p, table);
+    Word span = p.add(p.subtract(LoadedObject.functionAt(p, table, p.add(end, -1)), base), 1);
     Word bytes = p.add(p.shift(span, -ALIGNMENT_BITS), 1);
     Word isNamed = zeros(bytes, damaged);
     Word low = p.variable(span);
@@ -273,11 +272,11 @@ public abstract class SymbolFile {
     p.jump(nextRow);
 
     p.mark(marked);
-    Word entry = p.add(table, -8);
+    Word entry = p.variable(Word.of(-1));
     Label next = p.here();
-    p.set(entry, p.add(entry, 8));
+    p.set(entry, p.add(entry, 1));
     p.jumpIf(entry, Test.EQUAL, end, done);
-    Word start = p.subtract(functionAt(p, table, entry), base);
+    Word start = p.subtract(LoadedObject.functionAt(p, table, entry), base);
     p.jumpIf(start, Test.BELOW, low, next);
     p.jumpIf(high, Test.BELOW, start, next);
     p.jumpUnlessZero(p.load(p.add(isNamed, p.shift(start, -ALIGNMENT_BITS)), 0, 1), next);
@@ -295,21 +294,6 @@ public abstract class SymbolFile {
     return block;
   }
 
-  /** Its entries are the distances from its own start to a function, and to that one's record. */
-  private static Word unwindingOf(Procedure p, Word base, Label none) {
-    Word segments = p.add(base, p.load(base, 0x20)); // e_phoff
-    Word segment = p.add(segments, p.multiply(p.load(base, 0x38, 2), Word.of(56)));
-    Label next = p.here();
-    p.jumpIf(segment, Test.EQUAL, segments, none);
-    p.set(segment, p.add(segment, -56));
-    p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, Word.of(UNWINDING), next);
-    return p.add(base, p.load(segment, 0x10));
-  }
-
-  private static Word functionAt(Procedure p, Word table, Word entry) {
-    return p.add(table, p.withSign(p.load(entry, 12, 4)));
-  }
-
   /**
    * {@code (base, row)} of the loaded library. Gives 0 for a function's row unless the library's
    * sorted table for unwinding has one of that size at that address.
@@ -318,31 +302,14 @@ public abstract class SymbolFile {
     Procedure p = new Procedure();
     Label yes = p.label();
     Label no = p.label();
-    Label match = p.label();
     Word base = p.argument(0);
     Word row = p.argument(1);
     p.jumpIf(p.and(p.load(row, 4, 1), 0xF), Test.UNEQUAL, Word.of(2), yes); // STT_FUNC
-    Word table = unwindingOf(p, base, no);
+    Word table = LoadedObject.at(p, base).unwinding(no);
     Word wanted = p.add(base, p.load(row, 8));
-    Word low = p.variable(Word.ZERO);
-    Word high = p.load(table, 8, 4);
-    Label halve = p.here();
-    p.jumpIf(low, Test.EQUAL, high, no);
-    Word middle = p.shift(p.add(low, high), -1);
-    Word entry = p.add(table, p.shift(middle, 3));
-    Word start = functionAt(p, table, entry);
-    p.jumpIf(start, Test.EQUAL, wanted, match);
-    Label above = p.label();
-    p.jumpIf(start, Test.BELOW, wanted, above);
-    p.set(high, middle);
-    p.jump(halve);
-    p.mark(above);
-    p.set(low, p.add(middle, 1));
-    p.jump(halve);
-
-    p.mark(match);
-    Word record = p.add(table, p.withSign(p.load(entry, 16, 4)));
-    p.jumpIf(p.load(record, 12, 4), Test.UNEQUAL, p.load(row, 16), no);
+    Word size = p.variable(Word.ZERO);
+    p.jumpIf(LoadedObject.functionAround(p, table, wanted, size, no), Test.UNEQUAL, wanted, no);
+    p.jumpIf(size, Test.UNEQUAL, p.load(row, 16), no);
     p.mark(yes);
     p.give(Word.ONE);
     p.mark(no);
@@ -353,15 +320,13 @@ public abstract class SymbolFile {
   /** A note is the sizes of its name and its content, its type, and those two. */
   private void findBuildId(Word base, Word note, Label none) {
     Label done = p.label();
-    Word segments = p.add(base, p.load(base, 0x20)); // e_phoff
-    Word count = p.load(base, 0x38, 2); // e_phnum, of 56 bytes each
-    Word segment = p.add(segments, p.subtract(p.shift(count, 6), p.shift(count, 3)));
+    LoadedObject object = LoadedObject.at(p, base);
+    Word segment = object.behindSegments();
     Label nextSegment = p.here();
-    p.jumpIf(segment, Test.EQUAL, segments, none);
-    p.set(segment, p.add(segment, -56));
+    object.stepBack(segment, none);
     p.jumpIf(p.load(segment, 0, 4), Test.UNEQUAL, Word.of(Libjvm.NOTE), nextSegment);
-    p.set(note, p.add(base, p.load(segment, 0x10))); // p_vaddr
-    Word end = p.add(note, p.load(segment, 0x28)); // p_memsz
+    p.set(note, object.startOf(segment));
+    Word end = p.add(note, object.lengthOf(segment));
     Label nextNote = p.here();
     p.jumpIf(note, Test.NOT_BELOW, end, nextSegment);
     p.jumpIf(p.load(note, 8, 4), Test.EQUAL, Word.of(Libjvm.BUILD_ID), done);

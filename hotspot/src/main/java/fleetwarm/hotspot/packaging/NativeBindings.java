@@ -34,11 +34,6 @@ final class NativeBindings {
           "Java_com_sun_management_",
           "Java_com_sun_security_");
 
-  /**
-   * In the name of a library that many servers load, and that maps no file and starts no thread.
-   */
-  private static final String NETTYS_TRANSPORT = "netty_transport_native_epoll_x86_64";
-
   private final SharedObject library;
   private final JvmSymbols symbols;
   private final int words;
@@ -57,10 +52,11 @@ final class NativeBindings {
     ask.give(library.address(ask, words));
     library.add("fleetwarm_bindings", ask);
     int mapsAFile = addText(MAPS_A_FILE);
-    int netty = addText(NETTYS_TRANSPORT);
+    int netty = addText(Libraries.NETTYS_TRANSPORT);
     List<Integer> ofTheJdk = OF_THE_JDK.stream().map(this::addText).toList();
     int origin = library.add("fleetwarm_origin", origin(mapsAFile, netty, ofTheJdk));
-    int note = library.addHidden(note(origin));
+    Libraries libraries = new Libraries(library, symbols, words);
+    int note = library.addHidden(note(origin, libraries));
     int found = library.addHidden(found(note));
     int registered = library.addHidden(registered(note));
 
@@ -75,6 +71,7 @@ final class NativeBindings {
     symbols.redirect(p, Needed.REGISTER_NATIVES, Needed.REGISTER_NATIVE, registered, watched);
     p.jump(next);
     p.mark(watched);
+    libraries.hearLoads(p);
     library.store(p, words + ForeignCode.REGISTRAR, symbols.addressOf(p, Needed.REGISTER_NATIVE));
     library.store(p, words + ForeignCode.IS_ABSENT, Word.ONE);
     library.store(p, words + ForeignCode.IS_ONLY_THE_JDKS, Word.ONE);
@@ -104,15 +101,17 @@ final class NativeBindings {
   }
 
   /** Takes a function that is about to be bound. */
-  private Procedure note(int origin) {
+  private Procedure note(int origin, Libraries libraries) {
     Procedure p = new Procedure();
-    Label ofTheJdk = p.label();
+    Label endsClaim = p.label();
     Label done = p.label();
     Word result = p.call(library.address(p, origin), p.argument(0));
     p.jumpIf(result, Test.EQUAL, Word.of(ForeignCode.HARMLESS), done);
-    p.jumpIf(result, Test.EQUAL, Word.of(ForeignCode.MAPS_FILES), ofTheJdk);
+    p.jumpIf(result, Test.EQUAL, Word.of(ForeignCode.MAPS_FILES), endsClaim);
     library.store(p, words + ForeignCode.IS_ONLY_THE_JDKS, Word.ZERO);
-    p.mark(ofTheJdk);
+    p.jumpIf(result, Test.UNEQUAL, Word.of(ForeignCode.OF_A_LIBRARY), endsClaim);
+    libraries.jumpIfHeard(p, p.argument(0), done);
+    p.mark(endsClaim);
     library.store(p, words + ForeignCode.IS_ABSENT, Word.ZERO);
     p.fence();
     Word hook = library.load(p, words + ForeignCode.BEFORE_BINDING);

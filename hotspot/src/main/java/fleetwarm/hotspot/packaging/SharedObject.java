@@ -19,10 +19,10 @@ final class SharedObject {
   // Where the parts start.
   private static final int DYNAMIC = 0x140;
   private static final int HASH = 0x200;
-  private static final int SYMBOLS = 0x2C0;
-  private static final int NAMES = 0x680;
-  private static final int RELOCATIONS = 0x880;
-  private static final int VARIABLES = 0xB00;
+  private static final int SYMBOLS = 0x2E0;
+  private static final int NAMES = 0x790;
+  private static final int RELOCATIONS = 0x9E0;
+  private static final int VARIABLES = 0xCE0;
   private static final int CODE = 2 * Native.PAGE;
 
   private static final int ROW = 24;
