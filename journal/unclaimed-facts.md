@@ -100,7 +100,7 @@ None of these was run.
 
 One is known to be wrong: [the message of a call that only shared code has run](bugs/hidden-method-at-a-call-that-only-shared-code-ran.md).
 
-These stood here before. Only the first has a test.
+These stood here before. Only the first two have tests.
 
 | Fact | Now |
 | --- | --- |

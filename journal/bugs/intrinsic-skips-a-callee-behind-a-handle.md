@@ -10,6 +10,6 @@
 
 **Cost.** Beside an agent, shared code has no intrinsic for Poly1305, which some processors have. Its speed was not measured. In a program that runs the JDK's ciphers, digests, checksums and sorts, no other intrinsic was declined.
 
-**Later.** An agent can also be attached to an instance alone. So code that holds that intrinsic is now left to each JVM, which also keeps its speed.
+**Later.** An agent can also be attached to an instance alone. So code that holds that intrinsic is now left to each JVM, which also keeps its speed. `faults/claims/entry-holds-the-intrinsic-for-poly1305` shows that, where the processor has the intrinsic.
 
 **Test.** `faults/claims/intrinsic-skips-a-callee-behind-a-handle`.

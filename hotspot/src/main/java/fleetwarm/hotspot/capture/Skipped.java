@@ -26,6 +26,9 @@ final class Skipped {
   private final List<VmMethod> skipped = new ArrayList<>();
   private final LongMap<VmMethod> met = new LongMap<>();
 
+  /** The name of the replaced method whose callees are being followed. */
+  private String intrinsic = "";
+
   Skipped(Compilation compilation, Naming naming) {
     this.compilation = compilation;
     this.naming = naming;
@@ -34,6 +37,7 @@ final class Skipped {
   /** Returns a method of each of their classes. A redefinition replaces all of a class's. */
   List<VmMethod> claim() throws Refusal {
     for (VmMethod method : compilation.replaced()) {
+      intrinsic = method.name();
       naming.of(Class.class); // Intrinsics read the fields that the VM adds to it.
       if (method.isStatic()) {
         // C2's view of the class may be older than the call's link.
@@ -111,7 +115,8 @@ final class Skipped {
   private boolean addTargets(VmSite call, VmMethod caller) throws Refusal {
     IndirectCall targets = IndirectCall.at(call, naming.vm);
     if (targets == null) {
-      throw new Refusal(Reason.INTRINSIC, "it is not known what " + caller + " calls");
+      throw new Refusal(
+          Reason.INTRINSIC, "it is not known what " + caller + " calls", leaveOutUsers());
     }
     for (IndirectCall passed : IndirectCall.onTheWayFrom(call)) {
       if (!addAll(passed, caller, /* withCallees= */ false)) {
@@ -119,6 +124,21 @@ final class Skipped {
       }
     }
     return addAll(targets, caller, /* withCallees= */ true);
+  }
+
+  /** Has the methods that call this intrinsic called from now on. Tells whether any was inlined. */
+  private boolean leaveOutUsers() {
+    boolean isMended = false;
+    for (Compilation.Parsed parsed : compilation.parsed()) {
+      VmMethod user = parsed.method();
+      for (VmSite site : user.bytecode().sites()) {
+        if (site.isCall() && site.memberName().equals(intrinsic)) {
+          user.addFlags(VmMethod.DONT_INLINE);
+          isMended |= user.address != compilation.method().address;
+        }
+      }
+    }
+    return isMended;
   }
 
   private boolean addAll(IndirectCall targets, VmMethod caller, boolean withCallees)

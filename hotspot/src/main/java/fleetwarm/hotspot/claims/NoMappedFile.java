@@ -9,7 +9,7 @@ import fleetwarm.hotspot.install.ForeignCode;
 import fleetwarm.hotspot.names.World;
 
 /**
- * The service cannot reach a mapped file, as it calls no {@link ForeignCode}. So none of its
+ * The service cannot reach a mapped file, as far as {@link ForeignCode} can vouch. So none of its
  * accesses to memory can fault. After such a fault the interpreter throws at once, but compiled
  * code goes on with a wrong value.
  */
