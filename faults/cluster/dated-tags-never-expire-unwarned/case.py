@@ -4,7 +4,7 @@ import sys
 import time
 from pathlib import Path
 
-from rig import JVM, SERVICE, Rig, broken
+from rig import JVM, SERVICE, Rig, broken, until
 
 PACKAGE, MAIN = "org.apache.catalina.startup", "Bootstrap"
 r = Rig(sys.argv[1], nodes=1)
@@ -33,9 +33,10 @@ def seed(release, name, key):
     return broken("the seeder saved nothing: " + said[1])
 
 
-def expires_or_warns(title, names, **key):
+def expires_or_warns(title, names, patience=0, **key):
     older = [seed(release, name, key) for release, name in enumerate(names)][0]
     time.sleep(2)
+    until(lambda: "would retire" in r.run("expire", "--policy", "policy", "--dry-run", **key)[1], patience, 1)
     status, said = r.run("expire", "--policy", "policy", **key)
     status == 0 or broken(said)
     print(f"== {title}: {' and then '.join(names)}\nexpected: the first is retired, or a warning\ngot:      {said}")
@@ -47,7 +48,7 @@ def key_of(service):
     return {"FLEETWARM_KEY_FILE": service + ".key"}
 
 
-if not expires_or_warns("control", ["team/cart:3f2a9c1", "team/cart:81be07a"], **key_of("cart")):
+if not expires_or_warns("control", ["team/cart:3f2a9c1", "team/cart:81be07a"], 60, **key_of("cart")):
     broken("the control failed")
 results = [
     expires_or_warns("a service's key", ["team/shop:20270109-3f2a9c1", "team/shop:20270110-81be07a"], **key_of("shop")),

@@ -16,15 +16,15 @@ def jdk_tool(name, *words):
 
 
 def with_code():
-    return {build["fingerprint"]: build for build in r.status()["builds"] if build["entries"]}
+    return {build["fingerprint"]: build for build in r.status()["builds"] if build["entries"] and build["names"]}
 
 
 def is_revoked(title, collector, **java):
     """Of the build that a seeder of the release adds."""
     before = with_code().keys()
-    words = "java", "--seed", "--name", NAME, "--", collector, *r.build(1)[1:], "600000"
+    words = "java", "--seed", "--name", NAME, "--", collector, *r.build(1)[1:], "600000", "slow"
     seeder = r.spawn("seeder", *words, **java)
-    (added,) = until(lambda: with_code().keys() - before, 120, 0.5) or broken("nothing was saved: " + r.log("seeder"))
+    (added,) = until(lambda: with_code().keys() - before, 120, 1) or broken("nothing was saved: " + r.log("seeder"))
     seeder.kill()
     revoked = with_code()[added]["revoked"]
     print(f"== {title}\ngot:      its build is {'revoked' if revoked else 'served'}")

@@ -39,21 +39,19 @@ def package(version, is_boot):
     return ["-jar", f"{folder}.jar"]
 
 
-def served(name):
-    builds = r.status()["builds"]
-    return {each["fingerprint"] for each in builds if each["entries"] and name in each["names"] and not each["revoked"]}
-
-
-def start(name, is_boot, launcher, *options):
-    """Gives what it said, and the builds that it has added."""
-    before = served(name)
-    words = ["java", *options, "--name", name, "--", *JVM, *package(int(name[-3]), is_boot), "1000"]
-    return r.run(*words, launcher=launcher)[1], served(name) - before
+def with_code():
+    return {build["fingerprint"]: build for build in r.status()["builds"] if build["entries"]}
 
 
 def seed(name, is_boot, launcher):
-    said, added = start(name, is_boot, launcher, "--seed")
-    return (added or broken("the seeder saved nothing: " + said)).pop()
+    """Gives the new build. A revoked release's seeder saves its first code too, and is then refused."""
+    before = with_code().keys()
+    for ms in "500", "4000", "16000":
+        words = "java", "--seed", "--name", name, "--", *JVM, *package(int(name[-3]), is_boot), ms
+        said = r.run(*words, launcher=launcher)[1]
+        if added := with_code().keys() - before:
+            return added.pop()
+    return broken("the seeder saved nothing: " + said)
 
 
 def must(*words):
@@ -61,40 +59,33 @@ def must(*words):
     return said if status == 0 else broken(said)
 
 
-def stays_revoked(title, service, is_boot):
-    name = service + "-1.0"
-    seed(name, is_boot, OLD)
-    must("revoke", name)
-    added = start(name, is_boot, r.launcher, "--seed")[1]
-    print(f"== {title}: {name} is revoked, and then gets the new agent\nexpected: 0 builds are served")
-    print(f"got:      {len(added)} builds are served")
-    return not added
+def judge(title, expected, got, is_right):
+    print(f"== {title}\nexpected: {expected}\ngot:      {got}")
+    return is_right
 
 
-def stays_pinned(title, service, is_boot):
-    name = service + "-1.0"
-    seed(name, is_boot, OLD)
-    must("pin", name)
-    later = seed(name, is_boot, r.launcher)
-    said = r.run("retire", later)[1]
-    print(f"== {title}: {name} is pinned, and then gets the new agent\nexpected: its new build is pinned")
-    print(f"got:      {said}")
-    return later in served(name)
+def holds(kind, service, is_boot):
+    seed(f"old{service}-1.0", is_boot, OLD)
+    must("revoke", f"old{service}-1.0", "--expect", "0")
+    later = seed(f"old{service}-1.0", is_boot, r.launcher)
+    is_revoked = with_code()[later]["revoked"]
+    got = "revoked" if is_revoked else "served"
+    results = [judge(f"{kind}: a revoked release gets the new agent", "revoked", got, is_revoked)]
 
-
-def keeps_the_newest(title, service, is_boot):
-    seed(service + "-1.0", is_boot, OLD)
+    first = seed(service + "-1.0", is_boot, OLD)
+    must("pin", service + "-1.0")
     newest = seed(service + "-2.0", is_boot, r.launcher)
-    seed(service + "-1.0", is_boot, r.launcher)
+    later = seed(service + "-1.0", is_boot, r.launcher)
+    said = r.run("retire", "--dry-run", later)[1]
+    results.append(judge(f"{kind}: a pinned release gets the new agent", "it is pinned", said, "is pinned" in said))
+
+    must("unpin", first)
     Path(r.work, "policy").write_text(service + " unused-for 1s\n")
-    time.sleep(3)
+    time.sleep(2)
     said = must("expire", "--policy", "policy")
-    print(f"== {title}: release 2 comes with the new agent, and is rolled back\nexpected: {service}-2.0 stays")
-    print(f"got:      {said}")
-    return newest in served(service + "-2.0")
+    results.append(judge(f"{kind}: that was a rollback from 2.0", "2.0 stays", said, newest in with_code()))
+    return all(results)
 
 
-CHECKS = (stays_revoked, stays_pinned, keeps_the_newest)
-if not all([check("control, a plain jar", name, False) for check, name in zip(CHECKS, ("cart", "till", "mart"))]):
-    broken("a control failed")
-sys.exit(int(not all([check("a Boot jar", name, True) for check, name in zip(CHECKS, ("pay", "shop", "ledger"))])))
+holds("control, a plain jar", "cart", is_boot=False) or broken("a control failed")
+sys.exit(int(not holds("a Boot jar", "pay", is_boot=True)))
