@@ -8,7 +8,7 @@
 
 **Trigger:** two services use the fleet key and the name `main`, and their main classes have one name, such as `MainKt`. The one that was seeded first goes unused for the policy's time.
 
-**Cause:** `Lineages.lineagesOf` asks whether a name tells a service only under a framework's launcher. Otherwise any name does, though `revoke` and `pin` take `main` for anybody's. `LineagesTest` asserts that such builds compete, so either that test or the manual is wrong.
+**Cause:** `Lineages.lineagesOf` asks whether a name tells a service only under a framework's launcher. Otherwise any name does, though `revoke` and `pin` take `main` for anybody's.
 
 **Seen:** 2 of 2, once at 9b70304c, and once by hand. In the control the services are named `pay-1.0` and `ledger-1.0`.
 
