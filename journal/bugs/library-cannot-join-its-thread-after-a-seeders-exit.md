@@ -1,11 +1,13 @@
-# A library cannot join its thread after a seeder's exit (open)
+# A library could not join its thread after a seeder's exit
 
-**Found by** a model tester, by reading 437bf7a7. 74232d59 passes.
+**Found by** a model tester, in the fix that bars threads from attaching to an ended seeder (437bf7a7).
 
-**Shows as.** A library's thread attaches for each call of Java. Its destructor stops that thread, joins it and flushes. Plain `java` flushes and ends at once. If the thread attaches during a seeder's exit, the halt hangs until its deadline of 60 s, and nothing is flushed. The status stays 0. The library is the tester's own.
+**Showed as.** A library's destructor waited for a thread that had tried to attach meanwhile. The halt hung for 60 s, and the library never flushed. Plain `java` flushed, and ended at once.
 
-**Breaks** the promise that outputs are those of plain `java`.
+**Cause.** `Attachments` kept such a thread waiting for good.
 
-**Cause.** `vm/Attachments` keeps such a thread in `pause` for good, also once the bar is lifted for the halt. Plain `java` does so only to a thread that attaches in the moment of its halt. A seeder's window is up to 140 s.
+**Fix.** The thread is refused with `JNI_ERR` a second after the JVM has halted. To let it in would run the service's code after its end. To refuse it at once would crash a library that does not check, where the process would otherwise just have ended.
 
-**Test.** `faults/seeder/library-cannot-join-its-thread-after-a-seeders-exit`, an expected failure on JDK 25 and 21.
+**Cost.** Such a halt takes a second more.
+
+**Test.** `faults/seeder/library-cannot-join-its-thread-after-a-seeders-exit`, which failed before.
