@@ -67,6 +67,13 @@ final class Packaging {
     }
   }
 
+  /** Spring Boot gives its Tomcat a new {@code tomcat.PORT.NUMBER} at each start, for its pages. */
+  static boolean isInBootsWorkFolder(File folder) {
+    String path = folder.getPath();
+    int work = path.lastIndexOf("/work/Tomcat/");
+    return work > 0 && path.startsWith("tomcat.", path.lastIndexOf('/', work - 1) + 1);
+  }
+
   void addTo(Roots all) throws IOException {
     File lastCompared = null;
     boolean isCopy = false;

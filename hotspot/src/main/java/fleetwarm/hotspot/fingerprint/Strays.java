@@ -38,7 +38,10 @@ public final class Strays {
   public @Nullable String adviceFor(Location location, String className, long sum) {
     File file = location.file();
     if (file.isDirectory()) {
-      return adviceFor(location.classFile(className), file, sum);
+      File classFile = location.classFile(className);
+      return Packaging.isInBootsWorkFolder(file) && !wasThere(classFile)
+          ? null
+          : adviceFor(classFile, file, sum);
     }
     File absolute = file.getAbsoluteFile();
     if (file.getName().endsWith(SOURCE)) {
