@@ -11,3 +11,7 @@
 **Left.** The nodes answer at different moments, so an instance that moves just then can be missed.
 
 **Test.** `WarmthTest.status_instanceHasPolledAtEveryNode_countsItOnceInItsLastState`, which also shows that all three nodes list the instance. The test that failed is unchanged.
+
+## Again
+
+Under `checks.stall` the same test once counted four instances of five, which is the limit above. It had waited for the right counts in the text, and then asked once more for JSON. It now waits for those as it does for the text, and also checks their total.
