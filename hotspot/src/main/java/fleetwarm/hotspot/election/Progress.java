@@ -4,8 +4,8 @@ import fleetwarm.hotspot.role.Role;
 import fleetwarm.protocol.Stance;
 
 /**
- * Judges from a seeder's output whether more is to come. A wrong guess costs little: the seeder
- * goes on publishing, and instances tell what the cache lacks. It is handed the time.
+ * Judges from a seeder's output whether more is to come. It is handed the time. See
+ * journal/when-a-seeder-is-done.md.
  */
 final class Progress {
   /** Less than one method in so many is a trickle. */
@@ -14,13 +14,21 @@ final class Progress {
   private static final long LEAST_QUIET_NS = 10_000_000_000L;
   private static final int AGES_PER_QUIET = 4;
 
-  /** A seeder that has worked so long for no new code has had traffic, and compiled it. */
+  /** A seeder must have worked so long for no new code. */
   private static final long PROOF_CPU_NS = 3_000_000_000L;
+
+  /** A boot makes new code nearly to its end. What runs so long after the last is traffic. */
+  private static final long BOOT_ENDS_NS = 7_000_000_000L;
+
+  /** A busy service takes a tenth of a second for them, and a nearly idle one a second of work. */
+  private static final int PROOF_SAMPLES = 32;
 
   private final long startNs;
   private int methods;
   private long grewAtNs;
   private long grewAtCpuNs;
+  private long lastSamples;
+  private long samplesOfABoot;
 
   Progress(long nowNs) {
     startNs = nowNs;
@@ -29,13 +37,16 @@ final class Progress {
 
   /**
    * Gives {@link Stance#SEEDING}, {@link Stance#IDLE} or {@link Stance#DONE}. An heir knows from
-   * the last release what its traffic needs, and so waits for no quiet.
+   * the last release what its traffic needs, and so waits for no quiet while that traffic runs.
+   * Call it each second.
    *
    * @param cpuNs the time that the process has used
    */
   Stance judge(Role.Output output, long cpuNs, long nowNs) {
     int published = output.methods();
-    if (output.isKnownTraffic() && !output.hasMoreToCome() && published > 0) {
+    boolean isBusy = output.samples() - lastSamples >= PROOF_SAMPLES;
+    lastSamples = output.samples();
+    if (output.isKnownTraffic() && isBusy && !output.hasMoreToCome() && published > 0) {
       return Stance.DONE;
     }
     if (published > methods + methods / TRICKLE || published < methods) {
@@ -43,10 +54,15 @@ final class Progress {
       grewAtNs = nowNs;
       grewAtCpuNs = cpuNs;
     }
-    long quietNs = Math.max(LEAST_QUIET_NS, (grewAtNs - startNs) / AGES_PER_QUIET);
-    if (output.hasMoreToCome() || nowNs - grewAtNs < quietNs) {
+    samplesOfABoot = nowNs - grewAtNs < BOOT_ENDS_NS ? output.samples() : samplesOfABoot;
+    // The time in which it waited for its traffic makes it no older.
+    long ageNs = Math.min(grewAtNs - startNs, grewAtCpuNs);
+    if (output.hasMoreToCome()
+        || nowNs - grewAtNs < Math.max(LEAST_QUIET_NS, ageNs / AGES_PER_QUIET)) {
       return Stance.SEEDING;
     }
-    return published > 0 && cpuNs - grewAtCpuNs >= PROOF_CPU_NS ? Stance.DONE : Stance.IDLE;
+    boolean hasTraffic =
+        cpuNs - grewAtCpuNs >= PROOF_CPU_NS && output.samples() - samplesOfABoot >= PROOF_SAMPLES;
+    return published > 0 && hasTraffic ? Stance.DONE : Stance.IDLE;
   }
 }

@@ -80,18 +80,28 @@ public final class Survey {
     }
   }
 
-  /** Returns how long it can wait for the next call. */
-  public long work(long nowNs) {
-    if (methods.size() < LEAST_METHODS || samples - samplesAtNewMethod >= RECENT_SAMPLES) {
+  /**
+   * Returns how long it can wait for the next call.
+   *
+   * @param activity hears of the samples too, unless it is null
+   */
+  public long work(@Nullable Activity activity, long nowNs) {
+    boolean maps = methods.size() >= LEAST_METHODS && samples - samplesAtNewMethod < RECENT_SAMPLES;
+    if (!maps && activity == null) {
       return Long.MAX_VALUE;
     }
     if (nowNs - nextTickNs >= 0) {
       sampler = sampler != null ? sampler : new Sampler();
-      long before = samples;
+      tickNs = Math.min(tickNs * 5 / 4, LONGEST_TICK_NS);
       for (Sample sample : sampler.take()) {
-        count(sample);
+        tickNs = sample.compileIds().length > 0 ? TICK_NS : tickNs;
+        if (maps) {
+          count(sample);
+        }
+        if (activity != null) {
+          activity.count(sample);
+        }
       }
-      tickNs = samples > before ? TICK_NS : Math.min(tickNs * 5 / 4, LONGEST_TICK_NS);
       nextTickNs = nowNs + tickNs;
     }
     return nextTickNs - nowNs;

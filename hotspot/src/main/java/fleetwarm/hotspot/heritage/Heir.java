@@ -139,6 +139,11 @@ public final class Heir {
     return matcher != null;
   }
 
+  /** Whether this process has run most of the methods that were hot in the last release. */
+  public boolean hasRunMostHotMethods() {
+    return matcher != null && 2 * matcher.ripeMethods() > matcher.heritage.hot;
+  }
+
   /** See {@link Ripening#isThrough}. */
   public boolean isThrough(boolean hasAskedForAll, long nowNs, long cpuNs) {
     return matcher != null

@@ -22,15 +22,16 @@ public interface Role extends AutoCloseable {
    * @param methods how many it has published, but for the JDK's, which the agent's work makes hot
    *     too
    * @param hasMoreToCome whether it knows of hot code that is not saved yet
-   * @param isKnownTraffic whether it has an earlier release's profiles, and has seen traffic too
+   * @param isKnownTraffic whether it has an earlier release's profiles, and has seen that traffic too
+   * @param samples how often a thread has been found in the service's compiled code
    */
-  record Output(int methods, boolean hasMoreToCome, boolean isKnownTraffic) {}
+  record Output(int methods, boolean hasMoreToCome, boolean isKnownTraffic, long samples) {}
 
   Sharing<World> sharing();
 
   /** Only a seeder is asked. */
   default Output output() {
-    return new Output(0, false, false);
+    return new Output(0, false, false, 0);
   }
 
   /** Whether it is a seeder that lets profiles fill before C2 may compile them. */

@@ -5,6 +5,7 @@ import fleetwarm.hotspot.capture.Entry;
 import fleetwarm.hotspot.capture.Places;
 import fleetwarm.hotspot.capture.Refusal;
 import fleetwarm.hotspot.contexts.Contexts;
+import fleetwarm.hotspot.heat.Activity;
 import fleetwarm.hotspot.heritage.Heir;
 import fleetwarm.hotspot.heritage.ProfileWriter;
 import fleetwarm.hotspot.install.OwnCode;
@@ -62,6 +63,7 @@ final class CompileReader implements Runnable {
 
   final Heir heir;
   final ProfileWriter profileWriter;
+  final Activity activity = new Activity();
   final Refusals refusals = new Refusals();
   final AtomicLong compiles = new AtomicLong();
   final AtomicLong busyNs = new AtomicLong();
@@ -272,8 +274,8 @@ final class CompileReader implements Runnable {
       profiling.tell(
           "fleetwarm: this seeder has compiled what is hot by its profiles, and goes on to the rest");
     }
-    // Without a heritage, the calls may as well be those of a long boot.
-    hasSeenTraffic = heir.hasHeritage() && plan.hasSeenTraffic();
+    // The calls alone may as well be those of a long boot.
+    hasSeenTraffic = heir.hasRunMostHotMethods() && plan.hasSeenTraffic();
     stage = plan.stage();
   }
 
@@ -364,6 +366,8 @@ final class CompileReader implements Runnable {
       Compilation compilation = tap.take(session.vm);
       if (compilation != null && !OwnCode.has(compilation.method().holder.mirror())) {
         capture(compilation, session);
+      } else if (compilation != null) {
+        activity.leaveOut(compilation.id());
       }
     } catch (Redefined e) {
       plan.replace(tap.lastTaken().method(), tap.lastTaken().compileId());
@@ -379,6 +383,8 @@ final class CompileReader implements Runnable {
     boolean isOurs = method.holder.mirror().getName().startsWith("fleetwarm.hotspot.");
     if (loader != null && loader != ClassLoader.getPlatformClassLoader() && !isOurs) {
       sawServiceCode = true;
+    } else {
+      activity.leaveOut(compilation.id());
     }
     if (!plan.compiled(id, compilation.id(), compilation.isForLoop())) {
       return;

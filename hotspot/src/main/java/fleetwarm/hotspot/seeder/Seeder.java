@@ -76,6 +76,7 @@ public final class Seeder implements Role, Observer<World> {
   private final BitSet published = new BitSet();
   private int serviceMethods;
   private int leftToOthers;
+  private boolean seeksTraffic;
   private boolean askedToDrain;
   private boolean hasLastMap;
   private long compiledAtNs = System.nanoTime();
@@ -104,6 +105,7 @@ public final class Seeder implements Role, Observer<World> {
 
   @Override
   public Output output() {
+    seeksTraffic = true;
     return new Output(
         serviceMethods,
         !isAllSaved()
@@ -111,7 +113,8 @@ public final class Seeder implements Role, Observer<World> {
             || Steering.isStopped()
             || reader.stage != Stage.DONE
             || setup.profileStore.isBusy(),
-        reader.hasSeenTraffic);
+        reader.hasSeenTraffic,
+        reader.activity.samples());
   }
 
   @Override
@@ -127,6 +130,7 @@ public final class Seeder implements Role, Observer<World> {
 
   @Override
   public void hasHadTraffic() {
+    seeksTraffic = false;
     children.ignoreOtherGroups();
   }
 
@@ -157,7 +161,8 @@ public final class Seeder implements Role, Observer<World> {
         }
       }
     }
-    long pauseNs = Math.min(nextReportNs - nowNs, survey.work(nowNs));
+    boolean samples = seeksTraffic && reader.stage.hasHadAllHot() && !standing.hasGivenUp();
+    long pauseNs = Math.min(nextReportNs - nowNs, survey.work(samples ? reader.activity : null, nowNs));
     return Math.min(pauseNs, guard.work(System.nanoTime()));
   }
 

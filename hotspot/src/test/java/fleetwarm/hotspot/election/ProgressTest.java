@@ -10,37 +10,69 @@ class ProgressTest {
   private static final long S = 1_000_000_000;
 
   private final Progress progress = new Progress(0);
+  private long samples;
+
+  /** The service's code has run since the last call. */
+  private Stance busy(int methods, boolean hasMore, boolean isKnown, long cpuNs, long nowNs) {
+    samples += 200;
+    return judge(methods, hasMore, isKnown, cpuNs, nowNs);
+  }
+
+  private Stance judge(int methods, boolean hasMore, boolean isKnown, long cpuNs, long nowNs) {
+    return progress.judge(new Output(methods, hasMore, isKnown, samples), cpuNs, nowNs);
+  }
 
   @Test
   void judge_noTraffic_isIdleUntilCodeComes() {
-    assertThat(progress.judge(new Output(30, false, false), 5 * S, 5 * S))
+    assertThat(busy(30, false, false, 5 * S, 5 * S))
         .isEqualTo(Stance.SEEDING);
-    assertThat(progress.judge(new Output(30, false, false), 6 * S, 60 * S)).isEqualTo(Stance.IDLE);
-    assertThat(progress.judge(new Output(90, false, false), 16 * S, 70 * S))
+    assertThat(busy(30, false, false, 6 * S, 60 * S)).isEqualTo(Stance.IDLE);
+    assertThat(busy(90, false, false, 16 * S, 70 * S))
         .isEqualTo(Stance.SEEDING);
   }
 
   @Test
   void judge_onlyATrickleUnderLoad_isDoneOnceAllIsSaved() {
-    assertThat(progress.judge(new Output(1_000, false, false), 200 * S, 200 * S))
+    assertThat(busy(1_000, false, false, 200 * S, 200 * S))
         .isEqualTo(Stance.SEEDING);
-    assertThat(progress.judge(new Output(1_020, false, false), 240 * S, 240 * S))
+    assertThat(busy(1_020, false, false, 240 * S, 240 * S))
         .isEqualTo(Stance.SEEDING);
-    assertThat(progress.judge(new Output(1_040, true, false), 250 * S, 250 * S))
+    assertThat(busy(1_040, true, false, 250 * S, 250 * S))
         .isEqualTo(Stance.SEEDING);
-    assertThat(progress.judge(new Output(1_040, false, false), 251 * S, 251 * S))
+    assertThat(busy(1_040, false, false, 251 * S, 251 * S))
         .isEqualTo(Stance.DONE);
   }
 
   @Test
   void judge_anHeirWithTraffic_isDoneOnceAllIsSaved() {
-    assertThat(progress.judge(new Output(900, true, true), S, S)).isEqualTo(Stance.SEEDING);
-    assertThat(progress.judge(new Output(4_000, false, true), S, 2 * S)).isEqualTo(Stance.DONE);
+    assertThat(busy(900, true, true, S, S)).isEqualTo(Stance.SEEDING);
+    assertThat(busy(4_000, false, true, S, 2 * S)).isEqualTo(Stance.DONE);
   }
 
   @Test
   void judge_busyWithNothingPublished_isNeverDone() {
-    assertThat(progress.judge(new Output(0, false, false), 600 * S, 600 * S))
+    assertThat(busy(0, false, false, 600 * S, 600 * S))
         .isEqualTo(Stance.IDLE);
+  }
+
+  @Test
+  void judge_endOfABootAndThenOnlyOtherWork_isIdleUntilTheServiceRuns() {
+    busy(900, false, false, 20 * S, 20 * S);
+    busy(900, false, false, 26 * S, 26 * S);
+    assertThat(judge(900, false, false, 600 * S, 600 * S)).isEqualTo(Stance.IDLE);
+    assertThat(busy(900, false, false, 601 * S, 601 * S)).isEqualTo(Stance.DONE);
+  }
+
+  @Test
+  void judge_anHeirWhoseBootEndsInItsSweep_isNotDone() {
+    busy(900, true, true, 20 * S, 20 * S);
+    assertThat(judge(900, false, true, 21 * S, 21 * S)).isEqualTo(Stance.SEEDING);
+    assertThat(judge(900, false, true, 60 * S, 60 * S)).isEqualTo(Stance.IDLE);
+  }
+
+  @Test
+  void judge_trafficAfterAnIdleHour_waitsNoLongerForThat() {
+    busy(4_000, false, false, 40 * S, 3_600 * S);
+    assertThat(busy(4_000, false, false, 50 * S, 3_610 * S)).isEqualTo(Stance.DONE);
   }
 }
