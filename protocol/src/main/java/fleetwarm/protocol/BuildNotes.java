@@ -4,8 +4,10 @@ import fleetwarm.codec.ByteReader;
 import fleetwarm.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -25,7 +27,10 @@ public record BuildNotes(List<Note> notes) {
   private static final int MAX_ROUNDS = 32;
   private static final int MAX_MILESTONES = 4;
 
-  /** Of runs that were started alike, only the latest word and final note count. */
+  /**
+   * Of runs that were started alike, only the latest word and final note count, and the latest open
+   * run if all after it have ended.
+   */
   private static final int MAX_RUNS = 64;
 
   private static final int MAX_RESERVED = 16;
@@ -54,6 +59,7 @@ public record BuildNotes(List<Note> notes) {
   private static void keep(Note.Kind kind, Set<Note> sorted, List<Note> kept) {
     Set<String> topics = new HashSet<>();
     Set<String> finished = new HashSet<>();
+    Map<String, Long> endedTurns = new HashMap<>();
     List<Note> reserved = kind == Note.Kind.RUN ? unseeded(sorted) : new ArrayList<>();
     for (Note note : sorted) {
       // They are in the same order. A record's equals would make the agent load the JDK's classes.
@@ -63,7 +69,7 @@ public record BuildNotes(List<Note> notes) {
       if (note.kind() == kind
           && kept.size() + reserved.size() < MAX_NOTES
           && topics.size() + reserved.size() < (kind == Note.Kind.RUN ? MAX_RUNS : mostOf(kind))
-          && isNews(note, topics, finished)
+          && isNews(note, topics, finished, endedTurns)
           && (kind != Note.Kind.SEEDED
               || topics.size() == 1
               || namedAtS(note.subject(), kept) >= 0)) {
@@ -104,10 +110,24 @@ public record BuildNotes(List<Note> notes) {
     };
   }
 
-  private static boolean isNews(Note note, Set<String> topics, Set<String> finished) {
+  private static boolean isNews(
+      Note note, Set<String> topics, Set<String> finished, Map<String, Long> endedTurns) {
     Run run = Run.of(note);
-    boolean isFinal = run != null && run.state() == Run.State.SEEDED && finished.add(topicOf(note));
-    return topics.add(topicOf(note)) || isFinal;
+    String topic = topicOf(note);
+    boolean isLatest = topics.add(topic);
+    if (run == null) {
+      return isLatest;
+    }
+    boolean isFinal = run.state() == Run.State.SEEDED && finished.add(topic);
+    Long endedTurn = endedTurns.get(topic);
+    boolean isBehindEnded = endedTurn != null && run.turn() < endedTurn && run.turn() != 0;
+    if (isBehindEnded && run.isOpen()) {
+      endedTurns.remove(topic);
+      return true;
+    } else if (isBehindEnded || (isLatest && run.state() == Run.State.ENDED)) {
+      endedTurns.put(topic, run.turn());
+    }
+    return isLatest || isFinal;
   }
 
   private static String topicOf(Note note) {

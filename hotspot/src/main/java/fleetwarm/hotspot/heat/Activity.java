@@ -4,8 +4,8 @@ import java.util.BitSet;
 
 /**
  * Counts the samples that find a thread in C2's code for the service. Unlike the process's CPU time
- * they leave out the collector, the compilers, our threads and the JDK's timers. Any thread may call
- * it. See journal/when-a-seeder-is-done.md.
+ * they leave out the collector, the compilers, our threads and the JDK's timers. Any thread may
+ * call it. See journal/when-a-seeder-is-done.md.
  */
 public final class Activity {
   /** Code from before the seeder's hooks is not heard of, and a loop may stay in it for good. */

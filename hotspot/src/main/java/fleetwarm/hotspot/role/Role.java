@@ -19,10 +19,11 @@ public interface Role extends AutoCloseable {
   /**
    * How far a seeder has got.
    *
-   * @param methods how many it has published, but for the JDK's, which the agent's work makes hot
-   *     too
+   * @param methods how many it has published or left to other seeders, but for the JDK's, which the
+   *     agent's work makes hot too
    * @param hasMoreToCome whether it knows of hot code that is not saved yet
-   * @param isKnownTraffic whether it has an earlier release's profiles, and has seen that traffic too
+   * @param isKnownTraffic whether it has an earlier release's profiles, and has seen that traffic
+   *     too
    * @param samples how often a thread has been found in the service's compiled code
    */
   record Output(int methods, boolean hasMoreToCome, boolean isKnownTraffic, long samples) {}

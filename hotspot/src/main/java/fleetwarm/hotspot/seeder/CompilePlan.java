@@ -82,6 +82,7 @@ final class CompilePlan {
     int requests;
     long heatWhenEarly;
     boolean isInherited;
+    boolean isPassedOver;
 
     Notes(long id) {
       this.id = id;
@@ -131,6 +132,7 @@ final class CompilePlan {
   private boolean hasHeard;
   private boolean looksAgain;
   private int returns;
+  private int passedOver;
   private int untraced;
   private int looksForUntraced;
   private long startNs;
@@ -165,6 +167,11 @@ final class CompilePlan {
   /** From the first of the hottest methods to the end of the sweep. */
   boolean hasMuchToCompile() {
     return stage == Stage.PROFILING ? hasInherited : stage != Stage.OPENING && stage != Stage.DONE;
+  }
+
+  /** How many of the service's lukewarm methods it has left to other seeders. */
+  int passedOver() {
+    return passedOver;
   }
 
   boolean hasHottest() {
@@ -430,6 +437,9 @@ final class CompilePlan {
     boolean isDisused = disuse.has(method.id(), method.heat());
     // Another cohort's heir may have had no use for it.
     if (jit.isPublished(method.id(), /* anyCodeWillDo= */ isDisused || !jit.isHeir())) {
+      Notes notes = notesOf(method);
+      passedOver += notes.isPassedOver || method.isOfTheJdk() ? 0 : 1;
+      notes.isPassedOver = true;
       return false;
     }
     if (method.lacksCode() && !method.isQueued()) {

@@ -77,6 +77,9 @@ final class CompileReader implements Runnable {
   /** See {@link CompilePlan#hasSeenTraffic}. */
   volatile boolean hasSeenTraffic;
 
+  /** See {@link CompilePlan#passedOver}. */
+  volatile int passedOver;
+
   /** Whether C2 has waited for profiles, and has since had all that is hot. */
   volatile boolean isThrough;
 
@@ -276,6 +279,7 @@ final class CompileReader implements Runnable {
     }
     // The calls alone may as well be those of a long boot.
     hasSeenTraffic = heir.hasRunMostHotMethods() && plan.hasSeenTraffic();
+    passedOver = plan.passedOver();
     stage = plan.stage();
   }
 

@@ -107,7 +107,7 @@ public final class Seeder implements Role, Observer<World> {
   public Output output() {
     seeksTraffic = true;
     return new Output(
-        serviceMethods,
+        serviceMethods == 0 ? 0 : serviceMethods + reader.passedOver,
         !isAllSaved()
             || Steering.backlog() > 0
             || Steering.isStopped()
@@ -162,7 +162,8 @@ public final class Seeder implements Role, Observer<World> {
       }
     }
     boolean samples = seeksTraffic && reader.stage.hasHadAllHot() && !standing.hasGivenUp();
-    long pauseNs = Math.min(nextReportNs - nowNs, survey.work(samples ? reader.activity : null, nowNs));
+    long pauseNs =
+        Math.min(nextReportNs - nowNs, survey.work(samples ? reader.activity : null, nowNs));
     return Math.min(pauseNs, guard.work(System.nanoTime()));
   }
 

@@ -24,23 +24,17 @@ class ProgressTest {
 
   @Test
   void judge_noTraffic_isIdleUntilCodeComes() {
-    assertThat(busy(30, false, false, 5 * S, 5 * S))
-        .isEqualTo(Stance.SEEDING);
+    assertThat(busy(30, false, false, 5 * S, 5 * S)).isEqualTo(Stance.SEEDING);
     assertThat(busy(30, false, false, 6 * S, 60 * S)).isEqualTo(Stance.IDLE);
-    assertThat(busy(90, false, false, 16 * S, 70 * S))
-        .isEqualTo(Stance.SEEDING);
+    assertThat(busy(90, false, false, 16 * S, 70 * S)).isEqualTo(Stance.SEEDING);
   }
 
   @Test
   void judge_onlyATrickleUnderLoad_isDoneOnceAllIsSaved() {
-    assertThat(busy(1_000, false, false, 200 * S, 200 * S))
-        .isEqualTo(Stance.SEEDING);
-    assertThat(busy(1_020, false, false, 240 * S, 240 * S))
-        .isEqualTo(Stance.SEEDING);
-    assertThat(busy(1_040, true, false, 250 * S, 250 * S))
-        .isEqualTo(Stance.SEEDING);
-    assertThat(busy(1_040, false, false, 251 * S, 251 * S))
-        .isEqualTo(Stance.DONE);
+    assertThat(busy(1_000, false, false, 200 * S, 200 * S)).isEqualTo(Stance.SEEDING);
+    assertThat(busy(1_020, false, false, 240 * S, 240 * S)).isEqualTo(Stance.SEEDING);
+    assertThat(busy(1_040, true, false, 250 * S, 250 * S)).isEqualTo(Stance.SEEDING);
+    assertThat(busy(1_040, false, false, 251 * S, 251 * S)).isEqualTo(Stance.DONE);
   }
 
   @Test
@@ -51,8 +45,7 @@ class ProgressTest {
 
   @Test
   void judge_busyWithNothingPublished_isNeverDone() {
-    assertThat(busy(0, false, false, 600 * S, 600 * S))
-        .isEqualTo(Stance.IDLE);
+    assertThat(busy(0, false, false, 600 * S, 600 * S)).isEqualTo(Stance.IDLE);
   }
 
   @Test

@@ -243,6 +243,17 @@ class CompilePlanTest {
     assertThat(jit.entries).containsExactly(2L);
   }
 
+  /** Or the last seeder of a build would take each trickle of code for growth. */
+  @Test
+  void lukewarm_thatIsLeftToAnother_countsOnceAsItsOwn() {
+    RecordedJit jit = afterAWait("300 0 5\n400 0 5\n500 0 5");
+    jit.publishedByOthers.addAll(List.of(1L, 3L));
+
+    finish(jit);
+
+    assertThat(jit.plan.passedOver()).isEqualTo(2);
+  }
+
   @Test
   void hurry_withoutAWait_compilesWhatIsHot_butNoLukewarmOfTheJdkInASmallProgram() {
     RecordedJit jit = new RecordedJit("9000 1 5\n300 1 5\n300 0 5");

@@ -31,7 +31,13 @@ final class Seeding {
   record Verdict(Outcome outcome, String words) {}
 
   /** A run's last word, and the build in which it stands. */
-  record Report(Run run, Build build) {}
+  record Report(Run run, Build build) {
+    /** Whether this seeder may still run, or an earlier one that was started alike. */
+    boolean hasAnOpenTwin() {
+      return build.notes().runs(run.name()).stream()
+          .anyMatch(other -> other.isTwinOf(run) && other.isOpen());
+    }
+  }
 
   private final String name;
   private final String id;

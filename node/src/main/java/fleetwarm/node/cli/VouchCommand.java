@@ -34,7 +34,7 @@ final class VouchCommand extends CacheCommand {
       }
       Seeding seeding = run.in(survey);
       List<Report> open =
-          seeding.candidatesOfEachBuild().stream().filter(one -> one.run().isOpen()).toList();
+          seeding.candidatesOfEachBuild().stream().filter(Report::hasAnOpenTwin).toList();
       if (seeding.candidates().stream().noneMatch(open::contains)
           && seeding.verdict().outcome() != Outcome.SEEDED) {
         throw new IOException("there is no seeder to vouch for: " + seeding.verdict().words());
@@ -45,8 +45,9 @@ final class VouchCommand extends CacheCommand {
         }
       }
       for (Report report : open) {
-        // A feed brings each text only once, so the text has the turn too.
-        Run word = report.run().with(Run.State.VOUCHED, "" + report.run().turn());
+        // It must outrank a run that has ended. A feed brings each text once, so that has the turn.
+        long turn = report.run().turn() + (report.run().isOpen() ? 0 : 1);
+        Run word = report.run().inTurn(turn).with(Run.State.VOUCHED, "" + turn);
         admin.save(report.build().fingerprint(), word.note());
       }
       command.getOut().println("vouched for the traffic of '" + run.name + "'");

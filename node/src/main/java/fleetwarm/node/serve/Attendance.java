@@ -12,7 +12,6 @@ import fleetwarm.protocol.Presence;
 import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Scope;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +43,6 @@ final class Attendance {
     final Map<Object, Sighting> byConnection = new ConcurrentHashMap<>();
     volatile long seenAtMs;
     String naming = "";
-    long namedAtMs;
 
     long agoMs(long nowMs) {
       return byConnection.isEmpty() ? Math.max(0, nowMs - seenAtMs) : 0;
@@ -74,8 +72,7 @@ final class Attendance {
         nowMs,
         group -> {
           reply.listIn(group.byConnection, sighting);
-          group.namedAtMs = naming.isEmpty() ? group.namedAtMs : nowMs;
-          if (!naming.isEmpty() || nowMs - group.namedAtMs > SILENT_MS) {
+          if (!naming.isEmpty()) {
             name(group, follow.fingerprint(), naming);
           }
         });
@@ -143,12 +140,17 @@ final class Attendance {
     return true;
   }
 
+  /** Those whose followers have told this name while they had no code. */
+  List<Hash> named(String name) {
+    return List.copyOf(named.getOrDefault(Census.namingIn(Census.naming(name)), Map.of()).values());
+  }
+
+  Set<Hash> builds() {
+    return Set.copyOf(groups.keySet());
+  }
+
   /** It costs what it lists, however many follow. */
-  List<Presence.Cohort> cohorts(Request.AskPresence asked, Scope scope, long nowMs) {
-    Set<Hash> builds = new HashSet<>(asked.isForAll() ? groups.keySet() : asked.builds());
-    String naming = Census.namingIn(Census.naming(asked.name()));
-    builds.addAll(named.getOrDefault(naming, Map.of()).values());
-    builds.removeIf(build -> !scope.admits(build));
+  List<Presence.Cohort> cohorts(Set<Hash> builds, long nowMs) {
     List<Presence.Cohort> cohorts = new ArrayList<>();
     for (Hash build : builds) {
       groups

@@ -16,8 +16,10 @@ import fleetwarm.protocol.Note;
 import fleetwarm.protocol.Traits;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,6 +36,9 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
 
   /** Earlier releases stored texts of any size. It reads no further in a kind that has so much. */
   private static final long KIND_BYTES = 16 << 20;
+
+  /** Seeders that were started alike say the same, and an earlier one may be the one that runs. */
+  private static final int TWINS = 8;
 
   /** About what a build and a note take in a status, beside the texts. */
   private static final int BUILD_BYTES = 64;
@@ -161,22 +166,31 @@ record BuildRecord(Holding held, long codeEntries, BuildNotes notes, long status
     return notes;
   }
 
-  /** Each text once. A note is left out if it is too large, or its build is being retired. */
+  /**
+   * Each text once, or with its last few numbers for a run. A note is left out if it is too large,
+   * or its build is being retired.
+   */
   private static List<Note> highest(
       Shelf shelf, BuildId build, Note.Kind kind, List<Listing> listings, int most) {
     listings.sort(Comparator.comparingLong(Listing::hotness).reversed());
     List<Note> notes = new ArrayList<>();
-    Set<Long> variants = new HashSet<>();
+    Map<Long, Integer> variants = new HashMap<>();
+    Map<Long, String> kept = new HashMap<>();
     Set<Hash> texts = new HashSet<>();
     long bytes = 0;
-    for (int i = 0; i < listings.size() && notes.size() < most && bytes < KIND_BYTES; i++) {
+    for (int i = 0; i < listings.size() && kept.size() < most && bytes < KIND_BYTES; i++) {
       Listing listing = listings.get(i);
-      Entry entry = variants.add(listing.variant()) ? shelf.entry(build, listing.name()) : null;
-      byte[] text =
+      int times = variants.merge(listing.variant(), 1, Integer::sum);
+      Entry entry = times == 1 ? shelf.entry(build, listing.name()) : null;
+      byte[] read =
           entry != null && texts.add(entry.code()) ? shelf.chunk(build, entry.code()) : null;
-      bytes += text == null ? 0 : text.length;
-      if (text != null && text.length <= kind.mostBytes()) {
-        notes.add(new Note(kind, new String(text, UTF_8), listing.hotness()));
+      bytes += read == null ? 0 : read.length;
+      if (read != null && read.length <= kind.mostBytes()) {
+        kept.put(listing.variant(), new String(read, UTF_8));
+      }
+      String text = kept.get(listing.variant());
+      if (text != null && times <= (kind == Note.Kind.RUN ? TWINS : 1)) {
+        notes.add(new Note(kind, text, listing.hotness()));
       }
     }
     return notes;

@@ -32,6 +32,7 @@ import fleetwarm.protocol.Roster;
 import fleetwarm.protocol.Scope;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -217,8 +218,12 @@ public final class Service {
   }
 
   private Presence presence(Request.AskPresence asked, Scope scope, Member member) {
-    return new Presence(
-        member, elections.steadyMs(), attendance.cohorts(asked, scope, context.nowMs()));
+    Set<Hash> builds = new HashSet<>(asked.isForAll() ? attendance.builds() : asked.builds());
+    attendance.named(asked.name()).stream()
+        .filter(build -> records.of(context.shelf().build(build)).codeEntries() == 0)
+        .forEach(builds::add);
+    builds.removeIf(build -> !scope.admits(build));
+    return new Presence(member, elections.steadyMs(), attendance.cohorts(builds, context.nowMs()));
   }
 
   private Outlook outlook(Request.AskOutlook asked, Member member) {

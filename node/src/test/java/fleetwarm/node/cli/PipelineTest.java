@@ -102,6 +102,22 @@ class PipelineTest {
   }
 
   @Test
+  void vouch_laterTwinsHaveEnded_reachesTheOneThatRunsAndAwaitWaitsForIt() throws Exception {
+    cluster.startAll();
+    try (CacheClient seeder = startSeeder(BUILD, BEGUN)) {
+      ran(BUILD, BEGUN, State.ENDED);
+      ran(BUILD, BEGUN, State.ENDED);
+
+      assertThat(run("vouch", "--name=main").status()).isZero();
+
+      LocalCluster.await("the operator's word", seeder::isVouchedFor);
+      assertNotSeeded("main", "is vouched for, but has not answered");
+      work(seeder, State.SEEDED);
+      assertSeeded("--name=main");
+    }
+  }
+
+  @Test
   void await_buildRetiredUnderItsSeeder_isNotSeededByCodeThatIsGone() throws Exception {
     cluster.startAll();
     try (CacheClient seeder = startSeeder(BUILD, BEGUN)) {
