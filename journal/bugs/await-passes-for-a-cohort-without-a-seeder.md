@@ -1,4 +1,4 @@
-# 'await --auto-seed' passes while a cohort runs that has had no seeder, as long as none of its instances has been chosen (open)
+# 'await --auto-seed' passes while a cohort runs that has had no seeder, as long as none of its instances has been chosen
 
 **Found by** a model tester, at 160ad050.
 
@@ -10,4 +10,8 @@
 
 **Seen.** 3 of 3; both controls held each time.
 
-**Test.** `faults/seeding/await-passes-for-a-cohort-without-a-seeder`, an expected failure.
+**Fix.** Nodes tell which cohorts follow or bid, and one that the [one stored state](../one-state-of-seeding.md) does not list is not seeded. A first bid also stores the cohort.
+
+**Test.** `faults/seeding/await-passes-for-a-cohort-without-a-seeder` and `AwaitAutoSeedTest`.
+
+**Cost.** One stamp for such a cohort, and one more request of `status`.

@@ -1,4 +1,4 @@
-# 'await --auto-seed' passes when a node crashes, although a running build of the name is not seeded (open)
+# 'await --auto-seed' passes when a node crashes, although a running build of the name is not seeded
 
 **Found by** a model tester, at 160ad050.
 
@@ -10,4 +10,8 @@
 
 **Seen.** 3 of 3 runs, after 6 to 9 crashes; the control, with all nodes up, 0 of 3.
 
-**Test.** `faults/seeding/await-passes-when-a-node-crashes`, an expected failure.
+**Fix.** A cohort that is not seeded in the [one stored state](../one-state-of-seeding.md) counts until every member can vouch that it has ended. Nodes remember a cohort for 15 s, and so does the tool.
+
+**Test.** `faults/seeding/await-passes-when-a-node-crashes`, `WatchTest` and `AwaitAutoSeedTest`.
+
+**Cost.** With a node missing or just restarted, `await` takes 15 s to pass. A cohort that has ended unseeded holds it for 15 s, or for up to five minutes after the loss of a node.

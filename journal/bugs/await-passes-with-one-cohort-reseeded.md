@@ -1,4 +1,4 @@
-# After 'reseed', 'await --auto-seed' passes once one cohort is seeded again, although another that runs has had no new seeder (open)
+# After 'reseed', 'await --auto-seed' passes once one cohort is seeded again, although another that runs has had no new seeder
 
 **Found by** a model tester, at 160ad050.
 
@@ -10,4 +10,8 @@
 
 **Seen.** 3 of 3; the three controls held each time.
 
-**Test.** `faults/seeding/await-passes-with-one-cohort-reseeded`, an expected failure.
+**Fix.** Each cohort is judged by its own last finished round, in the [one stored state](../one-state-of-seeding.md). The stage of the repair follows from those, and nodes no longer write its end.
+
+**Test.** `faults/seeding/await-passes-with-one-cohort-reseeded` and `AwaitAutoSeedTest`.
+
+**Cost.** A cohort that never starts again keeps the stage at `reseed_asked`. It does not hold `await`.

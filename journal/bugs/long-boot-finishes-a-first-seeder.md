@@ -12,4 +12,4 @@
 
 **Cost.** A first release's seeder says that it has finished up to 10 s later, or up to a quarter of its age if that is more. We did not time it. Its code is saved as soon as before.
 
-**What remains.** A boot that works for 3 s after its code is saved still passes for traffic. By reading, so does an heir's that lasts into its sweep.
+**What remained** is [fixed since](../when-a-seeder-is-done.md): a boot that worked for 3 s after its code was saved passed for traffic, and so did an heir's that lasted into its sweep.

@@ -1,4 +1,4 @@
-# 'status' shows SEEDED 100% for a build of which no seeder has ever finished, once a second round has begun (open)
+# 'status' shows SEEDED 100% for a build of which no seeder has ever finished, once a second round has begun
 
 **Found by** a model tester, at 160ad050.
 
@@ -10,4 +10,8 @@
 
 **Seen.** 3 of 3; the controls before `reseed` held each time.
 
-**Test.** `faults/seeding/reseed-calls-an-unfinished-build-seeded`, an expected failure.
+**Fix.** A status has the last finished round beside an open one. The stamps were stored all along, so [old stores](../one-state-of-seeding.md) tell it too.
+
+**Test.** `faults/seeding/reseed-calls-an-unfinished-build-seeded` and `CohortsTest`.
+
+**Cost.** One more note in a status while a later round is open.

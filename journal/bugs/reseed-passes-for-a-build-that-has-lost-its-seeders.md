@@ -1,4 +1,4 @@
-# "reseed" says that the next starts will seed a build again, but none is chosen once ten of its seeders have been killed. It takes 25 minutes (open)
+# "reseed" says that the next starts will seed a build again, but none is chosen once ten of its seeders have been killed
 
 **Found by** a model tester, at 160ad050.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 2 of 2, with 0 of 3 starts chosen. Control, a build whose seeder has finished: 0 of 2. The nodes' waits make the case take 25 minutes.
 
-**Test.** `faults/seeding/reseed-passes-for-a-build-that-has-lost-its-seeders`, an expected failure.
+**Fix.** A round for a `reseed` begins whatever was lost before, and counts its losses from 0. A build that has given up before its first code now gets a stamp, so that `reseed` finds it. `doctor` says No for such a cohort.
+
+**Test.** `faults/seeding/reseed-passes-for-a-build-that-has-lost-its-seeders`, which runs by hand. CI has `ElectionTest.reseed_afterSeedersKeptDying_hasStartsChosenAgain` and `CohortsTest`.
+
+**Cost.** If the cause is not mended, each `reseed` can cost ten more instances.

@@ -1,4 +1,4 @@
-# `vouch` passes over a running seeder if a later one of its run has ended (open)
+# `vouch` passes over a running seeder if a later one of its run has ended
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 3 of 3, and once by hand. The control, which stops the earlier seeder, passes.
 
-**Test.** `faults/seeding/vouch-skips-a-seeder-whose-twin-has-ended`, an expected failure.
+**Fix.** A status keeps the latest open run behind those of its twins that have ended. `vouch` then writes its word one turn past them, so that `await` waits for the seeder's answer.
+
+**Test.** `faults/seeding/vouch-skips-a-seeder-whose-twin-has-ended` and `PipelineTest.vouch_laterTwinsHaveEnded_reachesTheOneThatRunsAndAwaitWaitsForIt`.
+
+**Cost.** If that earlier seeder was killed, `vouch` passes and `await` fails only at its timeout, as for any killed seeder. A node looks back over eight twins.

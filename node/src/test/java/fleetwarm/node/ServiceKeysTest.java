@@ -63,7 +63,7 @@ class ServiceKeysTest {
               new Request.ListConfirmations(build),
               new Request.Report(build, "", List.of()),
               new Request.Nearest(build, Traits.NONE),
-              new Request.AskOutlook(build, Traits.NONE),
+              new Request.AskOutlook(build, "", Traits.NONE),
               new Request.Bid(build, "", 1, Stance.WATCHING, 0),
               new Request.Inherit(build, "", "Main", ""),
               new Request.Measure(

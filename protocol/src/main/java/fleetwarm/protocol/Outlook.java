@@ -8,9 +8,11 @@ import java.util.List;
  * What one node would do with a build's code, if that were published now.
  *
  * @param isRevoked whether the build is revoked there, or would be as one of a revoked release
+ * @param hasGivenUp whether the cohort has lost so many seeders that no more are chosen
  * @param fullness why the node would have no room for it, or the empty string
  */
-public record Outlook(Member member, boolean isRevoked, String fullness) implements Answer {
+public record Outlook(Member member, boolean isRevoked, boolean hasGivenUp, String fullness)
+    implements Answer {
   static final int KIND = 50;
 
   /**
@@ -26,13 +28,14 @@ public record Outlook(Member member, boolean isRevoked, String fullness) impleme
   }
 
   static Outlook read(ByteReader in) {
-    return new Outlook(Member.read(in), Fields.readFlag(in), in.string());
+    return new Outlook(Member.read(in), Fields.readFlag(in), Fields.readFlag(in), in.string());
   }
 
   @Override
   public void write(ByteWriter out) {
     member.write(out.u8(KIND));
     Fields.writeFlag(out, isRevoked);
+    Fields.writeFlag(out, hasGivenUp);
     out.string(fullness);
   }
 }

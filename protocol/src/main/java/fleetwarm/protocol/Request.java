@@ -39,7 +39,8 @@ public sealed interface Request {
           case Retire.KIND -> Retire.read(in);
           case Nearest.KIND -> new Nearest(Hash.read(in), Traits.parse(in.string()));
           case AskPresence.KIND -> AskPresence.read(in);
-          case AskOutlook.KIND -> new AskOutlook(Hash.read(in), Traits.parse(in.string()));
+          case AskOutlook.KIND ->
+              new AskOutlook(Hash.read(in), Fields.readCohort(in), Traits.parse(in.string()));
           case TakeCensus.KIND -> new TakeCensus();
           case ListFollowers.KIND -> new ListFollowers();
           case ListConfirmations.KIND -> new ListConfirmations(Hash.read(in));
@@ -427,13 +428,13 @@ public sealed interface Request {
   }
 
   /** Asks for the {@link Outlook} of a build with these traits. It stores nothing. */
-  record AskOutlook(Hash fingerprint, Traits traits) implements OfBuild {
+  record AskOutlook(Hash fingerprint, String cohort, Traits traits) implements OfBuild {
     static final int KIND = 50;
 
     @Override
     public void write(ByteWriter out) {
       fingerprint.write(out.u8(KIND));
-      out.string(traits.text());
+      out.string(cohort).string(traits.text());
     }
   }
 

@@ -53,7 +53,7 @@ class DecoderFuzzTest {
             new Request.Retire(Request.Retire.Step.HOLD, BUILD, 7, 3, -5, List.of(), true),
             new Request.Status(),
             new Request.AskSavings(),
-            new Request.AskOutlook(BUILD, Traits.parse("heap\t2 GB\n")),
+            new Request.AskOutlook(BUILD, "apps", Traits.parse("heap\t2 GB\n")),
             new Request.Measure(
                 BUILD,
                 new Measurement(
@@ -98,7 +98,7 @@ class DecoderFuzzTest {
                         8,
                         7,
                         new Savings.Figures(true, speed, speed, 1, -2, 3, 4, speed)))),
-            new Outlook(member, true, "full"),
+            new Outlook(member, true, false, "full"),
             new Answer.Nearest(BUILD, "v1", Traits.parse("heap\t2 GB\n")),
             new Presence(member, 9, List.of(new Presence.Cohort(BUILD, "apps", 4))),
             new Followers(

@@ -273,9 +273,9 @@ public final class CacheAdmin implements AutoCloseable {
   }
 
   /** Asks them likewise what they would do with the code of a build that has these traits. */
-  public List<Outlook> outlooks(List<Address> asked, Hash fingerprint, Traits traits)
+  public List<Outlook> outlooks(List<Address> asked, Hash fingerprint, String cohort, Traits traits)
       throws IOException, InterruptedException {
-    Request request = new Request.AskOutlook(place(fingerprint), traits);
+    Request request = new Request.AskOutlook(place(fingerprint), cohort, traits);
     List<Address> earlier = new ArrayList<>();
     List<Outlook> outlooks = gather(asked, request, Outlook.class, earlier::add);
     if (outlooks.isEmpty() && earlier.isEmpty()) {

@@ -154,7 +154,7 @@ final class Doctor {
     List<Address> answering =
         answers.stream().filter(each -> each.status() != null).map(each -> each.address()).toList();
     Traits traits = Traits.of(build.traits());
-    List<Outlook> outlooks = admin.outlooks(answering, fingerprint, traits);
+    List<Outlook> outlooks = admin.outlooks(answering, fingerprint, options.cache.cohort(), traits);
     if ((held.isPresent() && held.get().notes().revoked())
         || outlooks.stream().anyMatch(Outlook::isRevoked)) {
       refuse("its build is revoked", "Deploy it under a new --name");
@@ -169,6 +169,11 @@ final class Doctor {
                 + " --plugin-path or --not-code");
       }
       note(finding + ". Check that you have declared the file that its standard error names");
+    }
+    if (options.autoSeed && !options.seed && outlooks.stream().anyMatch(Outlook::hasGivenUp)) {
+      refuse(
+          "so many of its seeders have died that the nodes choose no more",
+          "Mend the cause, and run 'fleetwarm reseed " + fingerprint + "'");
     }
     if (entries > 0 && !options.seed) {
       end("Yes: the cache has " + entries + " entries for this JVM.", SHARES);

@@ -48,7 +48,8 @@ final class ReseedCommand extends CacheCommand {
     } else if (build.bytes() == 0) {
       throw new IllegalArgumentException(Survey.title(build) + " is retired, and holds nothing");
     }
-    List<Outlook> outlooks = admin.outlooks(survey.answering(), build.fingerprint(), Traits.NONE);
+    List<Outlook> outlooks =
+        admin.outlooks(survey.answering(), build.fingerprint(), "", Traits.NONE);
     String why = Outlook.whyNoRoom(survey.statuses(), outlooks);
     if (!why.isEmpty()) {
       throw new IOException(Survey.title(build) + " takes no code, as " + why);

@@ -178,14 +178,20 @@ final class Elections {
 
   /**
    * Stamps the build with its round, unless the store is as far. Call it when a seeder has spoken
-   * or saved code. An empty build needs no stamp, as nobody takes it for seeded.
+   * or saved code. An empty build needs none until it has given up, for {@code reseed} to find it.
    */
   void store(Hash fingerprint, String cohort, Scope scope) {
     Holding build = context.shelf().build(fingerprint);
     Contest contest = new Contest(build.id(), cohort);
     Election election = knownElection(contest);
-    if (election != null && build.entries() > 0) {
+    if (election != null && (build.entries() > 0 || hasGivenUp(election))) {
       context.replica().forClient(replica -> store(contest, election, scope, replica));
+    }
+  }
+
+  private static boolean hasGivenUp(Election election) {
+    synchronized (election) {
+      return election.hasGivenUp();
     }
   }
 

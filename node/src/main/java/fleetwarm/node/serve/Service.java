@@ -232,7 +232,9 @@ public final class Service {
         revocations.has(asked.fingerprint())
             || records.of(build).releaseWith(asked.traits()).standIns().stream()
                 .anyMatch(revocations::has);
-    return new Outlook(member, isRevoked, holdings.whyFull(build));
+    AutoSeeding stage =
+        new Cohorts(records.of(build).notes()).stageOf(Cohorts.tagOf(asked.cohort()));
+    return new Outlook(member, isRevoked, stage == AutoSeeding.GIVEN_UP, holdings.whyFull(build));
   }
 
   /** Every member must vote, and by then its shelf has each note that it has acknowledged. */
