@@ -2,7 +2,7 @@
 
 A model wrote this, and ran the tests. It wrote none of the product's code.
 
-**No record lost, changed or revived an entry, pin or revocation.** Reading found two bugs, and a trial found a third.
+**No record lost, changed or revived an entry, pin or revocation.** Reading found three bugs, and a trial found a fourth.
 
 ## Found
 
@@ -11,6 +11,7 @@ A model wrote this, and ran the tests. It wrote none of the product's code.
 | `client/embedders-code-comes-before-its-name` | A later build of a revoked release was served for good. | Right |
 | `client/code-after-a-retire-lacks-its-traits` | `retire` dropped a build of a pinned release. | Right |
 | `cluster/full-node-turns-followers-away-for-seconds` | Followers with no place had entries after 15 s. | Not run again |
+| `client/code-in-a-new-cluster-lacks-its-name` | Not run | `revoke NAME` misses a build whose client has outlived its cluster. |
 
 ## Records
 
@@ -58,5 +59,4 @@ Of 201 starts beside plain `java`, five were over 200 ms later, and the worst 31
 - A change of members within 15 s of a vote clears every node's vouching, so no runoff opens until the missing member is back or removed.
 - With one node of 160ad050 among three, no runoff opens if the missing member is a new one. The manual says only that a majority must be ready.
 - A pin waits for a whole view of its build at each node that takes it. So it may fail while one of a bare majority is copying a burst of that build.
-- `Publisher.notedEpoch` is only a number, so a running client sends no name or traits with its first code to a cluster that was deployed anew.
 - A list of variants to leave out also goes to the hedged nodes, which at 160ad050 cannot read it.
