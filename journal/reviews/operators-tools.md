@@ -6,7 +6,7 @@ A model tested 74232d59 and 9b70304c on two cores of a crowded machine, so it ti
 
 ## Found
 
-Each has an open case with a control.
+Each has a case with a control. The one on `vouch` is fixed since: at a90a90a5 its case passed, and so did an `await` after it.
 
 | Bug | Kind |
 | --- | --- |
@@ -35,6 +35,7 @@ The checker's rules were these. An entry is absent only after a retire that over
 | 3 | 9b70304c | 300 | 13 times, a member frozen, killed or emptied amid a stream of the library's retires | 556 | 3,139 | 246 | 11 | 0 |
 | 4 | 9b70304c | 300 | The same, 11 times | 627 | 3,222 | 230 | 16 | 0 |
 | 5 | 9b70304c | 220 | As run 1, with 7 swaps | 445 | 2,246 | 151 | 1 | 0 |
+| 6 | a90a90a5 | 90 | A stop, a pause, a lost disk and 3 swaps | 190 | 970 | 96 | 0 | 0 |
 
 No run cut the network, or had five nodes. The clients were those of 74232d59. Eleven of the retires in doubt in runs 3 and 4 had not heard the votes, and five of those were of revoked builds. Once a build saved again after about 16 s while its member stayed away.
 
