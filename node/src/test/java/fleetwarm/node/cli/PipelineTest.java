@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -556,6 +557,8 @@ class PipelineTest {
         }
         long atS = builds().stream().mapToLong(each -> each.notes().lastNamedAtS()).max().orElse(0);
         admin.save(kind(version), new Note(Note.Kind.NAME, "pay-" + version, atS + 1));
+        // A node that got the name after a later one would stamp it as the last.
+        awaitAtEveryNode(kind(version), build -> build.notes().lastNamedAtS() == atS + 1);
       }
     }
     Path policy = Files.writeString(folder.resolve("policy"), "* unused-for 0s");
@@ -727,9 +730,14 @@ class PipelineTest {
     }
 
     var config = new CacheClient.Config(cluster.addresses(), cluster.key, kind(7), "", "", traits);
+    try (CacheClient publisher = CacheClient.startWithoutReceiving(config)) {
+      publisher.publish("r", 1, new byte[1], List.of());
+      assertThat(publisher.save(PATIENCE_MS)).isEmpty();
+    }
+    // An instance that booted before that would go on saying that its build has no entries.
+    awaitAtEveryNode(kind(7), build -> build.entries() == 1);
     try (CacheClient beforeItsName = CacheClient.start(config, entries -> {})) {
-      beforeItsName.publish("r", 1, new byte[1], List.of());
-      assertThat(beforeItsName.save(PATIENCE_MS)).isEmpty();
+      LocalCluster.await("its pack", () -> beforeItsName.counters().received() == 1);
       LocalCluster.await("its code", () -> awaitAutomatic().err().contains("has had no seeder"));
     }
   }
@@ -786,6 +794,21 @@ class PipelineTest {
     }
     return builds().stream()
         .anyMatch(build -> build.fingerprint().equals(kind(kind)) && build.notes().revoked());
+  }
+
+  private void awaitAtEveryNode(Hash fingerprint, Predicate<NodeStatus.Build> holds)
+      throws Exception {
+    for (int member = 0; member < 3; member++) {
+      try (CacheAdmin admin = cluster.admin(member)) {
+        LocalCluster.await(
+            "node " + member,
+            () ->
+                new Survey(admin.status())
+                    .builds().stream()
+                        .anyMatch(
+                            build -> build.fingerprint().equals(fingerprint) && holds.test(build)));
+      }
+    }
   }
 
   private List<NodeStatus.Build> builds() throws Exception {
