@@ -69,6 +69,10 @@ def counts():
     names, values = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:"]
     for name in "ActiveOpens", "PassiveOpens", "InSegs", "OutSegs", "RetransSegs":
         found[name] = int(values[names.index(name)])
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        link, *numbers = line.replace(":", " ").split()
+        for name, at in ("bytes in", 0), ("packets in", 1), ("bytes out", 8), ("packets out", 9), ("dropped", 11):
+            found[f"{link} {name}"] = int(numbers[at])
     for process in processes:
         for task in Path(f"/proc/{process.pid}/task").glob("*/stat") if process.poll() is None else []:
             try:

@@ -37,6 +37,9 @@ final class Race {
   /** With as much again at random, a fleet asks no more often than in any other outage. */
   private static final int AGAIN_MS = 400;
 
+  /** A full node's places for single polls are mostly free again at once. */
+  private static final int FULL_NODE_MS = 100;
+
   final Nodes nodes;
 
   /** How many requests it has made. */
@@ -166,6 +169,9 @@ final class Race {
       runner.problem = runner.problem != null ? runner.problem : runner.exchange.problem;
       dueNs = leader != null ? dueNs : afterAPause(nowNs);
       int delayMs = runner.exchange.delayMs;
+      if (delayMs > FULL_NODE_MS && runner.exchange.isNodeFull && budget.trySpend(1, nowNs)) {
+        delayMs = FULL_NODE_MS;
+      }
       if (delayMs > 0) {
         budget.rest(runner.node, nowNs + (delayMs + random.nextInt(1 + delayMs / 2)) * MS);
       }

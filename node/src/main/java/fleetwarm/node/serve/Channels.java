@@ -52,7 +52,7 @@ final class Channels {
 
   private final ServingContext context;
   private final Lobby lobby = new Lobby();
-  private final Boots boots;
+  private final Express express;
   private final Rhythm rhythm;
   private final Map<Key, Channel> channels = new ConcurrentHashMap<>();
   private final Queue<Poll> arrivals = new ConcurrentLinkedQueue<>();
@@ -64,7 +64,7 @@ final class Channels {
     this.context = context;
     tallies = new TallyCache(context);
     lag = new FeedLag(context::nowMs);
-    boots = new Boots(context, lag, lobby, this::boot);
+    express = new Express(context, lag, lobby, this::deliverAtOnce);
     rhythm = new Rhythm(context.nowMs());
     choresDueMs = context.nowMs() - BEAT_MS / 2;
   }
@@ -90,21 +90,32 @@ final class Channels {
         : Bookmark.decode(cursor.position());
   }
 
+  /**
+   * A poll that names no wait is of a follower that has just moved, or has no place. To keep it for
+   * a beat would have the first call further nodes, and the second keep others out.
+   */
   void follow(Poll poll) {
     if (poll.isBoot()) {
       of(poll).expect(poll);
-      boots.add(poll);
+      express.add(poll);
+    } else if (poll.follow().waitMs() == 0 && !poll.isBesideAPack()) {
+      express.add(poll);
     } else {
       arrivals.add(rhythm.aligned(poll));
     }
   }
 
-  private void boot(View view, List<Poll> polls) {
-    for (Poll poll : polls) {
-      Channel channel = of(poll);
-      if (!channel.boot(poll, view)) {
-        channel.submit(view, List.of(poll), UNVOUCHED);
-      }
+  private void deliverAtOnce(View view, List<Poll> polls) {
+    polls.stream()
+        .filter(Poll::isBoot)
+        .forEach(poll -> boot(view, view.isComplete() ? poll : poll.partial()));
+    deliverApart(view, polls.stream().filter(poll -> !poll.isBoot()).toList());
+  }
+
+  private void boot(View view, Poll poll) {
+    Channel channel = of(poll);
+    if (!channel.boot(poll, view)) {
+      channel.submit(view, List.of(poll), UNVOUCHED);
     }
   }
 
@@ -136,7 +147,7 @@ final class Channels {
                 lag.noteWaitForPeers(askedAtMs);
                 boolean isPrompt = context.nowMs() - askedAtMs <= PROMPT_MS;
                 List<Poll> served =
-                    Laggards.holdBack(polls.leave(), view, context, lag, lobby, this::deliverLate);
+                    Laggards.holdBack(polls.leave(), view, context, lag, lobby, this::deliverApart);
                 deliver(view, served, isPrompt ? askedAtMs : UNVOUCHED);
               } else {
                 // Any answer to a poll passes for complete.
@@ -171,8 +182,8 @@ final class Channels {
     return polls.stream().collect(groupingBy(this::of, LinkedHashMap::new, toList()));
   }
 
-  /** The view speaks only for the build of these polls. */
-  private void deliverLate(View view, List<Poll> polls) {
+  /** The view speaks only for the builds of these polls. */
+  private void deliverApart(View view, List<Poll> polls) {
     if (view.isComplete()) {
       history.note(view, context.nowMs());
       byChannel(polls).forEach((channel, its) -> channel.submit(view, its, UNVOUCHED));

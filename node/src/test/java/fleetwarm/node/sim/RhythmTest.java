@@ -4,6 +4,7 @@ import static fleetwarm.node.sim.SimCanary.BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import fleetwarm.node.serve.Budgets;
+import fleetwarm.node.serve.Service;
 import fleetwarm.protocol.Answer;
 import fleetwarm.protocol.Cursor;
 import fleetwarm.protocol.Heartbeat;
@@ -68,6 +69,22 @@ class RhythmTest {
     long beforeMs = timesMs.stream().filter(atMs -> atMs < resumedMs).reduce(0L, Math::max);
     long afterMs = timesMs.stream().filter(atMs -> atMs >= resumedMs).findFirst().orElseThrow();
     assertThat(afterMs).isLessThan(Math.max(beforeMs + Heartbeat.INTERVAL_MS, resumedMs) + 80);
+  }
+
+  @Test
+  void poll_namesNoWait_isNotKeptForABeat() {
+    int polls = 50;
+    long startMs = cluster.world.nowMs();
+    for (int i = 0; i < polls; i++) {
+      List<Answer> answers = new ArrayList<>();
+      Request poll = new Request.Follow(BUILD, "", cursor, 0);
+      SimReply reply = new SimReply((answer, none) -> answers.add(answer));
+      cluster.serviceOf(cluster.nodes.get(0)).service.handle(poll, reply);
+      cluster.runUntil(() -> !answers.isEmpty());
+      assertThat(answers).singleElement().isInstanceOf(Answer.Segments.class);
+    }
+
+    assertThat(cluster.world.nowMs() - startMs).isLessThan(polls * Service.BEAT_MS / 2);
   }
 
   /** Gives the times of each poll's heartbeats. */

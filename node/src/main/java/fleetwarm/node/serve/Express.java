@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * Holds each request for a pack until the node has heard from a majority since it came. Otherwise a
- * process that is cut off could hand out a retired build. All that come during one round between
- * the peers share the next. Any thread may call it.
+ * Holds polls that should not wait for a beat, until the node has heard from a majority since they
+ * came. All that come during one round between the peers share the next. Any thread may call it.
  */
-final class Boots {
+final class Express {
   private final ServingContext context;
   private final FeedLag lag;
   private final BiConsumer<View, List<Poll>> onView;
@@ -18,7 +17,7 @@ final class Boots {
   private Lobby.Party waiting;
   private boolean isAsking;
 
-  Boots(ServingContext context, FeedLag lag, Lobby lobby, BiConsumer<View, List<Poll>> onView) {
+  Express(ServingContext context, FeedLag lag, Lobby lobby, BiConsumer<View, List<Poll>> onView) {
     this.lobby = lobby;
     waiting = lobby.new Party();
     this.context = context;
@@ -26,8 +25,8 @@ final class Boots {
     this.onView = onView;
   }
 
-  synchronized void add(Poll boot) {
-    waiting.add(boot);
+  synchronized void add(Poll poll) {
+    waiting.add(poll);
     if (!isAsking) {
       ask();
     }
@@ -38,22 +37,19 @@ final class Boots {
     if (!isAsking) {
       return;
     }
-    Lobby.Party boots = waiting;
+    Lobby.Party polls = waiting;
     waiting = lobby.new Party();
     context
         .replica()
         .promptView(
             view -> {
               ask();
-              serve(view, Laggards.holdBack(boots.leave(), view, context, lag, lobby, this::serve));
+              onView.accept(
+                  view, Laggards.holdBack(polls.leave(), view, context, lag, lobby, onView));
             },
             refusal -> {
               ask();
-              boots.refuse(refusal);
+              polls.refuse(refusal);
             });
-  }
-
-  private void serve(View view, List<Poll> boots) {
-    onView.accept(view, view.isComplete() ? boots : boots.stream().map(Poll::partial).toList());
   }
 }
