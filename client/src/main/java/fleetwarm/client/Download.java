@@ -36,6 +36,10 @@ final class Download {
   private static final int HEADWAY_BYTES = 64 << 10;
 
   private static final long HEADWAY_NS = 60_000_000_000L;
+
+  /** A trial ends early if the rest would take as long as so many answers. */
+  private static final int HOPELESS_ANSWERS = 3;
+
   private static final double UNKNOWN = -1;
 
   final Race race;
@@ -184,11 +188,22 @@ final class Download {
       headwayBytes = bytes;
       headwayNs = waitedNs;
     }
-    if (waitedNs >= trialEndNs()) {
+    if (waitedNs >= trialEndNs() || trickles()) {
       rate = trialNs == 0 ? UNKNOWN : (double) (bytes - trialBytes) / (waitedNs - trialNs);
       trialBytes = bytes;
       trialNs = waitedNs;
     }
+  }
+
+  /** A busy node sends in fits, so this one's link is thin, and a longer trial would not help. */
+  private boolean trickles() {
+    long triedNs = waitedNs - trialNs;
+    return trialNs > 0
+        && triedNs >= tickNs
+        && pace.doublings() == 0
+        && bytes > trialBytes
+        && waitedNs - heardNs < TICK_NS
+        && (double) bodyLeft * triedNs > (double) HOPELESS_ANSWERS * answerNs * (bytes - trialBytes);
   }
 
   private long trialEndNs() {

@@ -60,6 +60,16 @@ class FollowingTest {
   }
 
   @Test
+  void boot_thinNodeInAHerdWhoseAnswersTakeSeconds_waitsForTwoOfThemAndNotThree() {
+    cache.crowd = 90;
+    cache.save(3, SEGMENT_BYTES);
+    cache.nodes.get(0).bytesPerMs = 20;
+    cache.nodes.forEach(node -> node.answerMs = 1_500);
+
+    assertThat(boot()).isLessThan(2 * 1_500 + 600);
+  }
+
+  @Test
   void boot_allNodesAreSlowToAnswer_joinsNoSecondQueue() {
     cache.save(2, SEGMENT_BYTES);
     for (ModelCache.Node node : cache.nodes) {
