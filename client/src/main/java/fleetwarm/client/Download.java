@@ -203,7 +203,8 @@ final class Download {
         && pace.doublings() == 0
         && bytes > trialBytes
         && waitedNs - heardNs < TICK_NS
-        && (double) bodyLeft * triedNs > (double) HOPELESS_ANSWERS * answerNs * (bytes - trialBytes);
+        && (double) bodyLeft * triedNs
+            > (double) HOPELESS_ANSWERS * answerNs * (bytes - trialBytes);
   }
 
   private long trialEndNs() {

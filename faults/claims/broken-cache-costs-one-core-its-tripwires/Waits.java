@@ -1,0 +1,6 @@
+/** Runs until its input ends. */
+public class Waits {
+  public static void main(String[] args) throws Exception {
+    System.in.read();
+  }
+}
