@@ -1,4 +1,4 @@
-# A revoked release is served again on a JDK that has a module of its own (open)
+# A revoked release is served again on a JDK that has a module of its own
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,10 @@
 
 **Seen:** 2 of 2, once at 9b70304c, and once by hand. In the control, a linked JDK without that module, the later build is revoked.
 
-**Test.** `faults/cluster/jdk-with-a-vendors-module-escapes-a-revocation`, an expected failure.
+**Fix.** The digest must stay as it is, since stored facts name it. So a name with a service and a version, such as `pay-1.4.2`, stands for its release whatever the digest: `revoke` also stores the bare name, and a pin holds each build that has it. A snapshot's version does not count.
+
+The first try took a bare version under a service's key too. The simulation then had a server's `v2` revoke its worker's.
+
+**Cost.** Other code that is deployed under a revoked version starts cold. What earlier releases have revoked still goes by the digest.
+
+**Test.** `faults/cluster/jdk-with-a-vendors-module-escapes-a-revocation`, which failed before the fix.

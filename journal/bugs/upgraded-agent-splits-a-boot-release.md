@@ -16,6 +16,6 @@
 
 **Seen:** all three forms 2 of 2. The controls, with a plain jar, pass.
 
-**Fix.** The trait `code` has 160ad050's digest again. The order of the libraries is a trait of its own, so it still makes another build, of the same release. The fix that added the order had no test of it.
+**Fix.** The trait `code` has 160ad050's digest again. The order of the libraries is a trait of its own, so it still makes another build, of the same release.
 
 **Test.** `faults/cluster/upgraded-agent-splits-a-boot-release`, which failed before the fix, and `FingerprintTest`.

@@ -1,5 +1,6 @@
 package fleetwarm.protocol;
 
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -56,5 +57,10 @@ public final class BuildName {
   public static boolean hasVersion(String name) {
     return name.length() <= Note.NAME_CHARS
         && (DIGEST.matcher(name).find() || STEM_AND_VERSION.matcher(name).matches());
+  }
+
+  /** Whether it has a version, and not a snapshot's, which is given to one code after another. */
+  public static boolean isGivenOnce(String name) {
+    return hasVersion(name) && !name.toLowerCase(Locale.ROOT).endsWith("snapshot");
   }
 }

@@ -157,11 +157,11 @@ final class Lineages {
                     || (Launchers.include(lineage.program()) && areOfOneImage(build, holder)));
   }
 
-  /** Such codes may be two programs. Only a snapshot's version is known to be given again. */
+  /** Their codes may be two programs. */
   private static boolean areOfOneImage(Build one, Build other) {
     return one.notes().names().stream()
         .filter(other.notes().names()::contains)
-        .anyMatch(name -> BuildName.hasVersion(name) && !name.matches("(?i).*snapshot"));
+        .anyMatch(BuildName::isGivenOnce);
   }
 
   /** Where a code is not known, a name with a number is not given to one release after another. */

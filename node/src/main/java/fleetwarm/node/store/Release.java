@@ -30,6 +30,10 @@ public final class Release {
   private final List<String> names;
   private final List<String> bareNames;
   private final List<String> keys;
+
+  /** The names that are given once. Another JDK or agent may digest their code otherwise. */
+  private final List<String> versions;
+
   private final List<String> programs;
 
   private Release(Hash build, boolean hasCode, BuildNotes notes) {
@@ -50,6 +54,11 @@ public final class Release {
         isNameInFingerprint
             ? names
             : notes.names().stream().filter(this::standsForCode).map(Traits::releaseNamed).toList();
+    versions =
+        notes.names().stream()
+            .filter(name -> BuildName.namesAService(name) && BuildName.isGivenOnce(name))
+            .map(Traits::releaseNamed)
+            .toList();
     if (told.isEmpty()) {
       keys = bareNames;
     } else {
@@ -122,9 +131,12 @@ public final class Release {
       return names.isEmpty() ? keys : List.of();
     }
     String bare = Traits.releaseNamed(name);
-    return Stream.concat(
+    return Stream.of(
             keys.stream().filter(key -> key.endsWith(bare)),
-            !code.isEmpty() && standsForCode(name) ? undigested(bare) : Stream.of())
+            !code.isEmpty() && standsForCode(name) ? undigested(bare) : Stream.<String>of(),
+            versions.stream().filter(bare::equals))
+        .flatMap(each -> each)
+        .distinct()
         .toList();
   }
 
@@ -153,7 +165,8 @@ public final class Release {
     } else if (code.isEmpty() || other.code.isEmpty()) {
       return !Collections.disjoint(names, other.names);
     }
-    return code.equals(other.code) && (mayHaveMoreNames() || other.mayHaveMoreNames());
+    return !Collections.disjoint(versions, other.versions)
+        || (code.equals(other.code) && (mayHaveMoreNames() || other.mayHaveMoreNames()));
   }
 
   /** The nodes list only a build's latest names. */
