@@ -1,4 +1,4 @@
-# A control installs its pack, and then drops it (open)
+# A control installs its pack, and then drops it
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,6 @@
 
 **Seen:** in 6 of 18 starts, each time with about 100 of the build's 120 entries. A control of a build with no code installs none.
 
-**Test.** `faults/seeding/control-installs-shared-code`, an expected failure.
+**Fix.** An instance that is drawn takes no code from its first turn on.
+
+**Test.** `faults/seeding/control-installs-shared-code`, which failed before the fix.

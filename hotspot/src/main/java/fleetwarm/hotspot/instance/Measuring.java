@@ -33,8 +33,13 @@ final class Measuring {
     }
   }
 
+  /** Until the cache has been heard, it may still be chosen to seed instead. */
+  boolean isDrawn() {
+    return isDrawn && !options.seed;
+  }
+
   boolean isControl() {
-    return isDrawn && reporter != null && !options.seed;
+    return isDrawn() && reporter != null;
   }
 
   private Reporter start() {

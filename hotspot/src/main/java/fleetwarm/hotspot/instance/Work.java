@@ -102,6 +102,9 @@ final class Work implements Monitor.Source {
   void run(Monitor monitor, Measuring measuring) throws InterruptedException {
     Explainer explainer = new Explainer(role, wake);
     try {
+      if (measuring.isDrawn() && role instanceof Receiver receiver) {
+        receiver.takeNoMore();
+      }
       while (goesOn() && !transport.isRevoked()) {
         long pauseNs = seeds ? role.work(System.nanoTime()) : receive();
         measure(measuring);
@@ -159,9 +162,8 @@ final class Work implements Monitor.Source {
     if (role.sharing().crowd() > 0) {
       measuring.goOn();
     }
-    if (!isControl && measuring.isControl() && role instanceof Receiver receiver) {
+    if (!isControl && measuring.isControl()) {
       isControl = true;
-      receiver.takeNoMore();
       instance.log.println(
           "fleetwarm: this instance was drawn as a control, and takes no shared code. See 'fleetwarm savings'.");
     }
