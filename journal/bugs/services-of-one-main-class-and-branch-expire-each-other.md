@@ -1,4 +1,4 @@
-# Two services with one main class and one branch expire each other (open)
+# Two services with one main class and one branch expire each other
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,6 @@
 
 **Seen:** 2 of 2, once at 9b70304c, and once by hand. In the control the services are named `pay-1.0` and `ledger-1.0`.
 
-**Test.** `faults/cluster/services-of-one-main-class-and-branch-expire-each-other`, an expected failure.
+**Fix.** The usual names of branches and stages tell no service. We first asked for a version in every name, but then the releases of `cart-main` no longer expired, which they did in 160ad050. So two services with one main class and another common name still displace each other.
+
+**Test.** `faults/cluster/services-of-one-main-class-and-branch-expire-each-other`, which failed before the fix.

@@ -20,13 +20,18 @@ def with_code():
 
 
 def is_revoked(title, collector, **java):
-    """Of the build that a seeder of the release adds."""
+    """Of the build of a seeder of the release, which may hear of that before it has saved any code."""
     before = with_code().keys()
     words = "java", "--seed", "--name", NAME, "--", collector, *r.build(1)[1:], "600000", "slow"
-    seeder = r.spawn("seeder", *words, **java)
-    (added,) = until(lambda: with_code().keys() - before, 120, 1) or broken("nothing was saved: " + r.log("seeder"))
+    log = "seeder-" + Path(java.get("JAVA_HOME", "first")).name
+    seeder = r.spawn(log, *words, **java)
+
+    def has_saved_or_stopped():
+        return with_code().keys() - before or "its build is revoked" in r.log(log)
+
+    until(has_saved_or_stopped, 120, 1) or broken("the seeder has neither saved nor stopped")
     seeder.kill()
-    revoked = with_code()[added]["revoked"]
+    revoked = all(build["revoked"] for fingerprint, build in with_code().items() if fingerprint not in before)
     print(f"== {title}\ngot:      its build is {'revoked' if revoked else 'served'}")
     return revoked
 

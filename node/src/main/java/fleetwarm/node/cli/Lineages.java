@@ -27,6 +27,13 @@ final class Lineages {
 
   private static final Pattern LIKE_A_VERSION = Pattern.compile("[-_:@ ]v?\\d[^/]*$");
 
+  /** No stem, or that of a branch or a stage. */
+  private static final Pattern ANYBODYS =
+      Pattern.compile(
+          "|main|master|trunk|head|dev|develop|latest|nightly|snapshot|stable|release|build|default"
+              + "|test|qa|staging|canary|prod|production",
+          Pattern.CASE_INSENSITIVE);
+
   /** A year, a long number or a commit, which no service's name has. */
   private static final Pattern PART_OF_A_VERSION =
       Pattern.compile("[-_:@ ](20\\d\\d|\\d{6,}|(?=[a-f]*\\d)\\p{XDigit}{7,})([-_.][^/]*)?$");
@@ -135,7 +142,8 @@ final class Lineages {
       }
       for (String name : names.isEmpty() ? List.of("") : names) {
         String stem = BuildName.stemOf(name);
-        boolean isKnown = isLauncher ? BuildName.namesAService(name) : !stem.isEmpty();
+        boolean isKnown =
+            isLauncher ? BuildName.namesAService(name) : !ANYBODYS.matcher(stem).matches();
         lineages.add(new Lineage(owner, program, stem, isKnown));
       }
     }
