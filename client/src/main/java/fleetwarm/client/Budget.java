@@ -107,14 +107,16 @@ final class Budget {
     return leastNs;
   }
 
-  /** Leaves out the nodes that rest, unless all do. */
-  List<Integer> withoutResting(List<Integer> order, long nowNs) {
-    List<Integer> awake = new ArrayList<>();
+  /** The same order, but those that rest come last, as their rests end. */
+  List<Integer> restingLast(List<Integer> order, long nowNs) {
+    List<Integer> sorted = new ArrayList<>();
     for (int node : order) {
-      if (restNs(node, nowNs) == 0) {
-        awake.add(node);
+      int at = sorted.size();
+      while (at > 0 && restNs(sorted.get(at - 1), nowNs) > restNs(node, nowNs)) {
+        at--;
       }
+      sorted.add(at, node);
     }
-    return awake.isEmpty() ? order : awake;
+    return sorted;
   }
 }

@@ -66,7 +66,7 @@ public final class Fetcher {
     for (List<Integer> broken = new ArrayList<>(); ; ) {
       List<Integer> order = Race.inTurn(node, nodes.size());
       order.removeAll(broken);
-      order = budget.withoutResting(order, System.nanoTime());
+      order = budget.restingLast(order, System.nanoTime());
       Race race = new Race(nodes, order, budget, request, wanted, deadlineNs, Chance.RANDOM);
       Download download = new Download(race, pace);
       Event end = drive(download, deadlineNs);

@@ -150,7 +150,7 @@ public final class Following {
     toldState = shared.warmth.state();
     askedNs = nowNs;
     long deadlineNs = nowNs + patience.ms() * MS;
-    order = budget.withoutResting(order, nowNs);
+    order = budget.restingLast(order, nowNs);
     Race race =
         new Race(nodes, order, budget, request(0), Answer.Segments.class, deadlineNs, random);
     download = new Download(race, pace);

@@ -192,6 +192,7 @@ final class Race {
     int count = runners.size();
     if (count == order.size()
         || (count > 0 && !hasHadItsChance(count - 1, nowNs))
+        || (count > 0 && budget.restNs(order.get(count), nowNs) > 0)
         || (count > nodes.size() / 2 && !budget.trySpend(priceAfter(count - 1), nowNs))) {
       return false;
     }

@@ -152,7 +152,7 @@ final class SidePolls {
     Race race =
         new Race(
             nodes,
-            budget.withoutResting(Race.inTurn(node, nodes.size()), nowNs),
+            budget.restingLast(Race.inTurn(node, nodes.size()), nowNs),
             budget,
             request,
             Answer.Segments.class,

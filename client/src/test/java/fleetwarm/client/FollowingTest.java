@@ -255,6 +255,17 @@ class FollowingTest {
   }
 
   @Test
+  void refusal_theOnlyNodeWithoutADelayThenHangs_asksTheOthersOnceTheirDelaysAreOver() {
+    setAll(Health.REFUSES);
+    cache.nodes.subList(1, 3).forEach(node -> node.delayMs = 1_000);
+    cache.msUntil(() -> cache.shared.meters.away);
+    setAll(Health.WELL);
+    cache.nodes.get(0).health = Health.HANGS;
+
+    assertThat(boot()).isBetween(900L, 1_700L);
+  }
+
+  @Test
   void refusal_allNodesNameADelay_isFollowedByAPause() {
     setAll(Health.REFUSES);
     cache.nodes.forEach(node -> node.delayMs = 1_000);
