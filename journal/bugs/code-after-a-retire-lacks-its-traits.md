@@ -12,8 +12,6 @@
 
 **Seen:** 3 of 3. In the control a new process saves the retired build again, and the pin holds it.
 
-**Fix.** A publisher sends its traits and name with its code until it has itself saved them in the present epoch. Code without them is never sent on into another epoch. A note that it has seen goes as it is, so a crowd stores no more of them.
-
-**Cost.** Each publisher's first request is about 1 KB longer.
+**Fix.** A publisher sends its traits and name [with all its code](code-in-a-new-cluster-lacks-its-name.md). A note that it has seen goes as it is, so a crowd stores no more of them.
 
 **Test.** `faults/client/code-after-a-retire-lacks-its-traits`, which failed before the fix.

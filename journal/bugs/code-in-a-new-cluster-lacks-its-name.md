@@ -1,4 +1,4 @@
-# Code that is saved in a new cluster lacks its name, and escapes a revocation (open)
+# Code that is saved in a new cluster lacks its name, and escapes a revocation
 
 **Found by** a model tester, at 1dff0e88.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 3 of 3. The control is a process of the same release that began in the new cluster, and its build is revoked.
 
-**Test.** `faults/client/code-in-a-new-cluster-lacks-its-name`, an expected failure.
+**Fix.** The traits and the name go with every batch of code, so a publisher need not know what the nodes have. That replaced [the first fix](code-after-a-retire-lacks-its-traits.md), which remembered an epoch.
+
+**Cost.** Each batch is longer by the text of the traits, and a node looks up one or two entries more.
+
+**Test.** `faults/client/code-in-a-new-cluster-lacks-its-name`, which failed before the fix.

@@ -94,9 +94,10 @@ final class Announcer {
   }
 
   /**
-   * What must go with code. By a build's traits, and its name if those lack it, the nodes tell
-   * whether its release is pinned or revoked. So they must have no code without them. One that was
-   * seen may be of an earlier epoch, and goes as it is, which adds nothing where it is stored.
+   * What goes with all code. By a build's traits, and its name if those lack it, the nodes tell
+   * whether its release is pinned or revoked. So they must have no code without them, though a
+   * retire or a new cluster may have lost those that were saved. One that was seen goes as it is,
+   * which adds nothing where it is stored.
    */
   synchronized List<Note> notesForCode() {
     List<Note> notes = new ArrayList<>();

@@ -22,9 +22,7 @@ public final class MajoritySender {
     /** No majority, and a node has no room. */
     FULL,
     /** The nodes will never take it. */
-    INVALID,
-    /** The build has been retired, and {@link #epoch} is the next. */
-    OTHER_EPOCH
+    INVALID
   }
 
   private static final int LEAST_PATIENCE_MS = 2_000;
@@ -82,17 +80,10 @@ public final class MajoritySender {
   }
 
   public Outcome deliver(Parcel parcel) throws InterruptedException {
-    Outcome outcome = deliverInEpoch(parcel);
-    return outcome == Outcome.OTHER_EPOCH ? outcomeOf(attempt(parcel)) : outcome;
-  }
-
-  /** The same, but only into the present {@link #epoch}. */
-  Outcome deliverInEpoch(Parcel parcel) throws InterruptedException {
     PublishAttempt.State state = attempt(parcel);
-    return state == PublishAttempt.State.OTHER_EPOCH ? Outcome.OTHER_EPOCH : outcomeOf(state);
-  }
-
-  private Outcome outcomeOf(PublishAttempt.State state) throws InterruptedException {
+    if (state == PublishAttempt.State.OTHER_EPOCH) {
+      state = attempt(parcel);
+    }
     if (state == PublishAttempt.State.SAVED) {
       diagnosis.saved();
       return Outcome.SAVED;

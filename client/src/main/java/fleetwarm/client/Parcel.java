@@ -34,12 +34,14 @@ public final class Parcel {
   }
 
   /** Returns whether there was room, which there is unless one entry has passed the limit. */
-  boolean addBesideCode(Note note, CacheClient.Config config) {
+  boolean addBesideCode(List<Note> notes, CacheClient.Config config) {
     if (bytes > MAX_BYTES) {
-      return false;
+      return notes.isEmpty();
     }
-    entries.add(note.entry(config.fingerprint(), config.cohort()));
-    chunks.put(note.chunk().hash(), note.chunk());
+    for (Note note : notes) {
+      entries.add(note.entry(config.fingerprint(), config.cohort()));
+      chunks.put(note.chunk().hash(), note.chunk());
+    }
     return true;
   }
 

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Publisher extends Thread {
   private static final int MAX_BATCH = 256;
-  private static final long NO_EPOCH = -1;
   private static final int IDLE_CHECK_MS = 1_000;
 
   /** An attempt that fails after so long may have failed for the size of what it carried. */
@@ -41,10 +40,6 @@ final class Publisher extends Thread {
   private final Backoff backoff = new Backoff();
   private final Backoff loansBackoff = new Backoff();
   private @Nullable Republisher republisher;
-
-  /** The one in which this has itself saved the notes that go with code. */
-  private long notedEpoch = NO_EPOCH;
-
   private long retryNs = System.nanoTime();
   private long loansRetryNs = retryNs;
   private int batchLimit = MAX_BATCH;
@@ -191,22 +186,19 @@ final class Publisher extends Thread {
       return true;
     }
     List<Entry> code = List.copyOf(parcel.entries);
-    boolean isNoted = notedEpoch == sender.epoch();
-    List<Note> notes = isNoted ? List.of() : announcer.notesForCode();
-    for (Note note : notes) {
-      if (!parcel.addBesideCode(note, config)) {
-        return sendAhead(notes);
-      }
+    List<Note> notes = announcer.notesForCode();
+    // An entry that leaves them no room waits until they are saved.
+    if (!parcel.addBesideCode(notes, config) && !sender.deliver(notes)) {
+      pause(1);
+      return false;
     }
     long startNs = System.nanoTime();
-    MajoritySender.Outcome outcome =
-        isNoted ? sender.deliverInEpoch(parcel) : sender.deliver(parcel);
-    if (outcome == MajoritySender.Outcome.OTHER_EPOCH) {
-      notedEpoch = NO_EPOCH;
+    MajoritySender.Outcome outcome = sender.deliver(parcel);
+    if (outcome == MajoritySender.Outcome.SAVED) {
       learnEpoch();
-      return sendBatch();
-    } else if (outcome == MajoritySender.Outcome.SAVED) {
-      noted(notes);
+      for (Note note : notes) {
+        announcer.saw(note);
+      }
       announcer.savedCode();
       audit.saved(code);
       for (Publication publication : batch) {
@@ -230,24 +222,6 @@ final class Publisher extends Thread {
     batchLimit = Math.max(batch.size() / 2, 1);
     pause(outcome == MajoritySender.Outcome.FULL ? FULL_PAUSE_FACTOR : 1);
     return false;
-  }
-
-  /** An entry that leaves its notes no room waits until they are saved. */
-  private boolean sendAhead(List<Note> notes) throws InterruptedException {
-    if (!sender.deliver(notes)) {
-      pause(1);
-      return false;
-    }
-    noted(notes);
-    return true;
-  }
-
-  private void noted(List<Note> saved) {
-    learnEpoch();
-    notedEpoch = sender.epoch();
-    for (Note note : saved) {
-      announcer.saw(note);
-    }
   }
 
   /** Whether something on the way, such as a proxy, passes small requests but not this one. */
