@@ -194,7 +194,7 @@ The hung disks had first run with 14,000 followers before these changes, at idle
 2. **The kernel's queue has no order.** At 1,400 connections a second on a fifth of a core, `/ready` sometimes still took over 2 s.
 3. **Work that still grows.** A census and a scrape walk the followers, and each beat the followed builds. `revoke` of a name lists all builds, after it has saved the revocation.
 4. **[A lost voter](bugs/open-retire-keeps-its-build-from-saving.md)** still blocks its build.
-5. **Not tried:** threads that the clients of a JVM share, [a herd at a slow node](bugs/herd-stays-at-a-slow-node.md), and a read from a lagging relay that gives way to side polls.
+5. **Clients that are short of CPU time** are still late, [in a record](bugs/record-with-starved-clients-is-late.md) and [at a slow node](bugs/herd-stays-at-a-slow-node.md).
 6. **The limits on separate machines.** The question is at which load five nodes of full cores stop keeping the 2 s, and whether three times that breaks them. `faults/lib/crowd/load.py` drives one JVM of clients against any nodes. With `CACHE` and `KEY` set, and `N` as each client machine's number:
 
    ```sh

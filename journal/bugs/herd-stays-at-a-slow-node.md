@@ -14,4 +14,19 @@
 
 **What failed.** [Ending a trial early](../patches/leave-a-steady-trickle-early.patch) if the node sends without a pause but hopelessly slowly. On three busy cores and with no outage, the last pack took 1.0 to 2.2 s with it and 1.1 to 2.3 s without, in six runs each. After the outage it once took 4.4 s with it.
 
-**Test.** `FollowingTest` holds the rule. `faults/deadlines/herd-stays-at-a-slow-node` still fails on crowded cores.
+**Traced at last.** On crowded cores every answer took 0.4 to 3.8 s, from the sound nodes too, since the nodes, the proxy and the herd's JVM all waited for a core. A follower at the slow node waited for three answers in a row: its first, a side poll's, and the next node's.
+
+**Second fix.** A steady trickle whose rest would take as long as three answers now ends the trial after one tick, so the side poll's answer is not waited for. It is the idea that had failed before, whose gain the crowded cores had hidden. These are the last packs of five alternating runs, in ms, on five cores at a raised priority.
+
+| | No outage | After the outage |
+| --- | --- | --- |
+| Before | 566, 396, 586, 727, 380 | 1,066, 894, 1,178, 823, 1,202 |
+| After | 421, 534, 525, 563, 409 | 985, 853, 867, 820, 811 |
+
+A herd whose links are all full may now make its first moves one answer's time sooner. That was not timed.
+
+**Why it stays open.** Without that priority, at a load of about 200 on 32 cores, the packs took 2.1 to 7.3 s before and 1.1 to 6.0 s after, in three runs each. In the trace, a follower that was at a sound node from the start needed 2 s for its one answer, which no rule for leaving a node can mend.
+
+**A wrong turn.** The first comparison made the fix look twice as slow. Its installation had a patched jar, as the traced one did, which probably cost the nodes their class archive.
+
+**Test.** `FollowingTest` holds the rules. `faults/deadlines/herd-stays-at-a-slow-node` still fails on crowded cores.

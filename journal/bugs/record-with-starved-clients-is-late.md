@@ -8,6 +8,8 @@
 
 **What was tried.** With one session for nodes and clients the waits are far shorter. A second model judged that an easier test, so the record keeps a session for each process.
 
-**What is left to try.** The clients of a process could share idle threads, or ask all nodes from one thread. Neither was built.
+**Fix, in part.** The clients of a process now share their links' idle threads (`LinkThread`). A herd of 200 clients behind proxies then started 884 to 1,206 threads in place of 1,954 to 1,991, in three herds each. About 600 of those are not the links'. It costs one more lock for each call that finds its link idle.
 
-**Test.** `faults/deadlines/record-with-starved-clients-is-late`, expected to fail.
+**Why it is open.** The case needs about twelve cores, and was not timed again. On five it was late even in its calm phase before the fix. To ask all nodes from one thread would need sockets that do not block, which was not built.
+
+**Test.** `LinkThreadTest`, and `faults/deadlines/record-with-starved-clients-is-late`, expected to fail.

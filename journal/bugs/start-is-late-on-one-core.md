@@ -26,6 +26,18 @@ A longer start earns the time back if it gets code. With 100 requests in place o
 | [Only hot methods until the pack is whole](../patches/only-hot-methods-until-the-pack-is-whole.patch) | 239 for 256 | Too little. |
 | That, and 3 MB/s after the first megabyte on one core | 363 for 330 | No gain. With a sound cache, 400 requests ended 545 ms sooner than under plain `java`, in place of 904. |
 
-**Not built.** Reading the whole pack as raw bytes before any of it is opened would bound the loss near the second row. But a start on one core would then get no code from a slow cache until the end, and none from one that dies. Laying the tripwires only once an entry has come would save about 25 ms of the second row, and nothing of the fifth.
+**Not built.** Reading the whole pack as raw bytes before any of it is opened would bound the loss near the second row. But a start on one core would then get no code from a slow cache until the end, and none from one that dies.
 
-**Test.** `faults/claims/start-is-late-on-one-core`, which is expected to fail.
+**Fix, in part.** On one core the tripwires are now laid only once the cache has brought an entry or a whole answer. These are median delays in ms of CPU time, from 15 rounds in which plain `java` and both versions ran at once on one core. A plain start took 800 to 900.
+
+| The cache | Before | After |
+| --- | --- | --- |
+| Cuts each connection after 100 KB | 182 | 154 |
+| Dies after 3 MB | 243 | 238 |
+| Is sound | 230 | 230 |
+
+Of the 154, the gate's thread has 57, the follower 22, the main thread 20, the links about 15, and the compilers 33. It is spread over some 450 classes. With more cores the tripwires overlap the first request, and are laid as before.
+
+**Why the rest stays.** Until a cache dies it looks like a sound one, and so costs what a sound one would. On one core that work comes out of the service's time, and a start this short ends before the code has earned it back. A design could keep the 200 ms for every such cache only by doing no work on a pack until it is whole, or until the service has answered, which the agent cannot see. The first leaves a sound cache's 230 ms as they are, and gives a slow cache's users no code meanwhile.
+
+**Test.** `faults/claims/start-is-late-on-one-core`, which is expected to fail. `faults/claims/broken-cache-costs-one-core-its-tripwires` holds the fix, and fails without it.
