@@ -33,10 +33,14 @@ def seed(release, name, key):
     return broken("the seeder saved nothing: " + said[1])
 
 
-def expires_or_warns(title, names, patience=0, **key):
+def has_a_verdict(said):
+    return "would retire" in said or "Warning" in said
+
+
+def expires_or_warns(title, names, **key):
     older = [seed(release, name, key) for release, name in enumerate(names)][0]
     time.sleep(2)
-    until(lambda: "would retire" in r.run("expire", "--policy", "policy", "--dry-run", **key)[1], patience, 1)
+    until(lambda: has_a_verdict(r.run("expire", "--policy", "policy", "--dry-run", **key)[1]), 60, 1)
     status, said = r.run("expire", "--policy", "policy", **key)
     status == 0 or broken(said)
     print(f"== {title}: {' and then '.join(names)}\nexpected: the first is retired, or a warning\ngot:      {said}")
@@ -48,7 +52,7 @@ def key_of(service):
     return {"FLEETWARM_KEY_FILE": service + ".key"}
 
 
-if not expires_or_warns("control", ["team/cart:3f2a9c1", "team/cart:81be07a"], 60, **key_of("cart")):
+if not expires_or_warns("control", ["team/cart:3f2a9c1", "team/cart:81be07a"], **key_of("cart")):
     broken("the control failed")
 results = [
     expires_or_warns("a service's key", ["team/shop:20270109-3f2a9c1", "team/shop:20270110-81be07a"], **key_of("shop")),

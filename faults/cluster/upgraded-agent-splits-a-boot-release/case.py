@@ -43,14 +43,21 @@ def with_code():
     return {build["fingerprint"]: build for build in r.status()["builds"] if build["entries"]}
 
 
-def seed(name, is_boot, launcher):
-    """Gives the new build. A revoked release's seeder saves its first code too, and is then refused."""
+def name_of(service, version):
+    """Any other version would stand for its release whatever the code."""
+    return f"{service}-{version}.0-SNAPSHOT"
+
+
+def seed(service, version, is_boot, launcher):
+    """Gives the new build, or None if the seeder has heard of a revocation before it has saved code."""
     before = with_code().keys()
     for ms in "500", "4000", "16000":
-        words = "java", "--seed", "--name", name, "--", *JVM, *package(int(name[-3]), is_boot), ms
+        words = "java", "--seed", "--name", name_of(service, version), "--", *JVM, *package(version, is_boot), ms
         said = r.run(*words, launcher=launcher)[1]
         if added := with_code().keys() - before:
             return added.pop()
+        if "its build is revoked" in said:
+            return None
     return broken("the seeder saved nothing: " + said)
 
 
@@ -65,17 +72,17 @@ def judge(title, expected, got, is_right):
 
 
 def holds(kind, service, is_boot):
-    seed(f"old{service}-1.0", is_boot, OLD)
-    must("revoke", f"old{service}-1.0", "--expect", "0")
-    later = seed(f"old{service}-1.0", is_boot, r.launcher)
-    is_revoked = with_code()[later]["revoked"]
+    seed("old" + service, 1, is_boot, OLD)
+    must("revoke", name_of("old" + service, 1), "--expect", "0")
+    later = seed("old" + service, 1, is_boot, r.launcher)
+    is_revoked = later is None or with_code()[later]["revoked"]
     got = "revoked" if is_revoked else "served"
     results = [judge(f"{kind}: a revoked release gets the new agent", "revoked", got, is_revoked)]
 
-    first = seed(service + "-1.0", is_boot, OLD)
-    must("pin", service + "-1.0")
-    newest = seed(service + "-2.0", is_boot, r.launcher)
-    later = seed(service + "-1.0", is_boot, r.launcher)
+    first = seed(service, 1, is_boot, OLD)
+    must("pin", name_of(service, 1))
+    newest = seed(service, 2, is_boot, r.launcher)
+    later = seed(service, 1, is_boot, r.launcher)
     said = r.run("retire", "--dry-run", later)[1]
     results.append(judge(f"{kind}: a pinned release gets the new agent", "it is pinned", said, "is pinned" in said))
 
