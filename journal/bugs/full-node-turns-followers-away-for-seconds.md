@@ -8,6 +8,6 @@
 
 **Fix.** A poll that names no wait gets a round between the peers at once, as a start does. That alone left 2.5 s, as a short hiccup of the node still fills the places. So a follower that a full node refuses asks it again after 0.1 s, for a token of its budget. A follower that has just moved gains too: it no longer asks a further node because the first kept it for a beat.
 
-**Test.** `faults/cluster/full-node-turns-followers-away-for-seconds`, which took about 15 s before and 1.0 s after, and `RhythmTest`.
+**Test.** `faults/deadlines/full-node-turns-followers-away-for-seconds`, which took about 15 s before and 1.0 s after, and `RhythmTest`.
 
 **Cost.** While such polls keep coming, a node has one round with its peers after another. Each start brings one round more.
