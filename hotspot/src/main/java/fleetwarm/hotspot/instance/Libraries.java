@@ -1,6 +1,7 @@
 package fleetwarm.hotspot.instance;
 
 import fleetwarm.hotspot.install.ForeignCode;
+import fleetwarm.hotspot.vm.Carriers;
 import fleetwarm.hotspot.vm.VmThread;
 import fleetwarm.hotspot.wire.Linux;
 import fleetwarm.hotspot.wire.Proc;
@@ -28,7 +29,7 @@ final class Libraries {
   boolean areInACall() {
     for (Thread thread : ForeignCode.isOnlyTheJdks() ? new Thread[0] : threads()) {
       if (isServices(thread) && VmThread.isInNativeCode(thread)) {
-        StackTraceElement[] frames = thread.getStackTrace();
+        StackTraceElement[] frames = Carriers.runningOn(thread).getStackTrace();
         if (frames.length > 0 && !endsWithItsCall(frames[0])) {
           return true;
         }

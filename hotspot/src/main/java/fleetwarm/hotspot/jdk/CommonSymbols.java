@@ -205,6 +205,7 @@ public class CommonSymbols {
   public static final String JAVA_THREAD_RESUME = "_ZN10JavaThread11java_resumeE*";
   public static final String JAVA_THREAD_SUSPEND = "_ZN10JavaThread12java_suspendE*";
   public static final String JAVA_THREAD_THREAD_OBJ = "_ZNK10JavaThread9threadObjEv";
+  public static final String JAVA_THREAD_VTHREAD = "_ZNK10JavaThread7vthreadEv";
   public static final String JAVA_THREAD_VTABLE = "_ZTV10JavaThread";
   public static final String JNI_HANDLES_MAKE_LOCAL = "_ZN10JNIHandles10make_localEP7oopDesc";
   public static final String JNI_HANDLES_RESOLVE_EXTERNAL_GUARD =
