@@ -24,7 +24,7 @@ A service that loads no library, or only Netty's transport, gets no watch, so it
 | Install such code only once plain `java` would have compiled it | Not built. It is the shortest, and would serve mapped files too, but the seeder's code has paths where an instance's own would trap in time. |
 | **Read and watch** | Chosen. It adds about 700 lines. |
 
-**Wrong guesses.** We had refused a decoder as too large. One that only finds an instruction's length is a table and 100 lines. We expected JNA to lose the claim by `dlopen`, but the C library is loaded already.
+**Wrong guesses.** We had refused a decoder as too large. One that only finds an instruction's length is a table and 100 lines. We took any thread in native code for one that can wait for the discard, but [a constructor holds a lock](bugs/library-that-maps-in-its-constructor-hangs.md). We expected JNA to lose the claim by `dlopen`, but the C library is loaded already.
 
 ## What we measured
 

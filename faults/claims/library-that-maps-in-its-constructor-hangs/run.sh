@@ -3,7 +3,7 @@
 # shellcheck disable=SC2086
 . "$(dirname "$0")/../../lib/common.sh"
 . "$here/../../lib/claims/claims.sh"
-gcc -shared -fPIC -o store.so "$here/store.c" 2>gcc.log || broken "$(cat gcc.log)"
+gcc -shared -fPIC -pthread -o store.so "$here/store.c" 2>gcc.log || broken "$(cat gcc.log)"
 cat >Store.java <<'END'
 import java.io.File;
 import java.nio.ByteBuffer;
@@ -41,4 +41,9 @@ plain Store 20 load
 LIMIT=${LIMIT:-30}
 warm Store.read Store 20 load
 compare "a constructor maps a file"
+LIMIT=90 # These may stall for as long as the mapping waits for the discard.
+for MAPS in on-a-thread amid-a-walk; do
+  warm Store.read Store 20 load
+  compare "a library maps a file $MAPS"
+done
 finish

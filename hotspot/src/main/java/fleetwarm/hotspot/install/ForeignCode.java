@@ -44,11 +44,11 @@ public final class ForeignCode {
     long withRawAccess = discardingRawAccesses(discard, words);
     VmProcedure fromOutside = new VmProcedure();
     fromOutside.code.call(withRawAccess);
-    long onAnyThread = AnyThread.functionFor(fromOutside.finish());
-    Raw.UNSAFE.putLongVolatile(null, words + BEFORE_MAPPING, onAnyThread);
+    long procedure = fromOutside.finish();
+    Raw.UNSAFE.putLongVolatile(null, words + BEFORE_MAPPING, AnyThread.functionFor(procedure));
     Raw.UNSAFE.putLongVolatile(null, words + BEFORE_BINDING, withRawAccess);
     if (!isAbsent()) {
-      Native.call(onAnyThread, 0, 0, 0);
+      Native.run(procedure, null, null, 0, 0);
     }
   }
 

@@ -63,6 +63,9 @@ final class Libraries {
   /** The JVM's process, once the watch begins. */
   private final int process;
 
+  /** The thread for which the JVM is loading a library, or 0. */
+  private final int loader;
+
   /** How many libraries had been loaded when all were last found to be heard. */
   private final int vouchedLoads;
 
@@ -77,6 +80,7 @@ final class Libraries {
     this.words = words;
     state = library.variable(1);
     process = library.variable(1);
+    loader = library.variable(1);
     vouchedLoads = library.variable(1);
     List<Integer> known =
         KNOWN.stream().map(part -> library.addBytes((part + "\0").getBytes(US_ASCII))).toList();
@@ -129,10 +133,14 @@ final class Libraries {
 
     p.mark(open);
     Word opener = symbols.addressOf(p, Needed.OPEN_LIBRARY);
+    Label ends = p.label();
+    library.store(p, loader, library.call(p, "pthread_self"));
     Word handle = p.call(opener, p.argument(0), p.argument(1), p.argument(2));
+    library.store(p, loader, Word.ZERO);
     p.jumpIf(library.load(p, state), Test.UNEQUAL, ON, done);
-    p.jumpIfZero(library.load(p, words + ForeignCode.IS_ABSENT), done);
+    p.jumpIfZero(library.load(p, words + ForeignCode.IS_ABSENT), ends);
     p.jumpUnlessZero(p.call(library.address(p, areHeard)), done);
+    p.mark(ends);
     p.call(library.address(p, endClaim));
     p.mark(done);
     p.give(handle);
@@ -153,6 +161,8 @@ final class Libraries {
     p.jumpIf(p.low(library.call(p, "getpid"), 4), Test.UNEQUAL, library.load(p, process), done);
     library.store(p, words + ForeignCode.IS_ABSENT, Word.ZERO);
     p.fence();
+    // A constructor holds the loader's lock. The load ends the claim before it returns to Java.
+    p.jumpIf(library.call(p, "pthread_self"), Test.EQUAL, library.load(p, loader), done);
     p.jumpIfZero(library.load(p, words + ForeignCode.BEFORE_BINDING), done);
     p.call(library.load(p, words + ForeignCode.BEFORE_MAPPING));
     p.mark(done);

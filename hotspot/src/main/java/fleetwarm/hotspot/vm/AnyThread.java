@@ -25,20 +25,26 @@ public final class AnyThread {
   /** The waiting thread may hold a lock of the C library's that the other one needs. */
   private static final int LONGEST_WAIT_S = 10;
 
+  private static final int LONGEST_PROBE_S = 1;
+
   private AnyThread() {}
 
   /**
    * Assembles a C function that runs the procedure. A thread that cannot enter the VM starts
-   * another for that, and waits for it. One in a critical downcall cannot wait, and nor can the
-   * VM's own in a collection, as the other thread would in turn wait for it. Once the VM has
-   * stopped for its exit, it does nothing.
+   * another for that, and waits for it. So does one that may hold a lock of the C library's loader,
+   * for which a thread in the VM could be waiting. One in a critical downcall cannot wait, and nor
+   * can the VM's own in a collection, as the other thread would in turn wait for it. Once the VM
+   * has stopped for its exit, it does nothing.
    */
   public static long functionFor(long procedure) {
     long delegate = attachAndRun(procedure);
     Procedure p = new Procedure();
     Label withoutJava = p.label();
     Label critical = p.label();
+    Label hasLock = p.label();
+    Label delegates = p.label();
     Label abandon = p.label();
+    Label inPlace = p.label();
     Label done = p.label();
     p.jumpUnlessZero(p.load(HAS_EXITED, 0, 1), done);
     Word other = p.buffer(Long.BYTES);
@@ -46,7 +52,13 @@ public final class AnyThread {
     Word thread = p.add(environment, -VmTables.offset("JavaThread::_jni_environment"));
     Word state = p.load(thread, "JavaThread::_thread_state", 4);
     p.jumpIf(state, Test.UNEQUAL, Word.of(VmTables.constant("_thread_in_native")), critical);
+    start(p, loaderProbe(), other, inPlace);
+    joinWithin(p, other, LONGEST_PROBE_S, hasLock);
+    p.mark(inPlace);
     p.give(p.call(procedure, environment));
+    p.mark(hasLock);
+    detach(p, other);
+    p.jump(delegates);
 
     p.mark(critical);
     start(p, delegate, other, done);
@@ -54,17 +66,38 @@ public final class AnyThread {
 
     p.mark(withoutJava);
     p.jumpUnlessZero(p.call(Unexported.THREAD_LOCAL_STORAGE_THREAD), critical);
+    p.mark(delegates);
     start(p, delegate, other, done);
-    Word deadline = p.buffer(2 * Long.BYTES);
-    p.store(deadline, 0, p.add(p.call(Native.function("time"), Word.ZERO), LONGEST_WAIT_S));
-    p.store(deadline, Long.BYTES, Word.ZERO);
-    long join = Native.function("pthread_timedjoin_np");
-    p.jumpIfZero(p.low(p.call(join, p.load(other, 0), Word.ZERO, deadline), 4), done);
+    joinWithin(p, other, LONGEST_WAIT_S, abandon);
+    p.jump(done);
     p.mark(abandon);
-    p.call(Native.function("pthread_detach"), p.load(other, 0));
+    detach(p, other);
     p.mark(done);
     p.give(Word.ZERO);
     return p.finish();
+  }
+
+  /** A thread's function that takes each of the loader's two locks. */
+  private static long loaderProbe() {
+    Procedure stop = new Procedure();
+    stop.give(Word.ONE);
+    Procedure p = new Procedure();
+    p.call(Native.function("dladdr"), JAVA_VM, p.buffer(4 * Long.BYTES));
+    p.call(Native.function("dl_iterate_phdr"), Word.of(stop.finish()), Word.ZERO);
+    p.give(Word.ZERO);
+    return p.finish();
+  }
+
+  private static void joinWithin(Procedure p, Word thread, int seconds, Label late) {
+    Word deadline = p.buffer(2 * Long.BYTES);
+    p.call(Native.function("clock_gettime"), Word.ZERO, deadline);
+    p.store(deadline, 0, p.add(p.load(deadline, 0), seconds));
+    long join = Native.function("pthread_timedjoin_np");
+    p.jumpUnlessZero(p.low(p.call(join, p.load(thread, 0), Word.ZERO, deadline), 4), late);
+  }
+
+  private static void detach(Procedure p, Word thread) {
+    p.call(Native.function("pthread_detach"), p.load(thread, 0));
   }
 
   private static void start(Procedure p, long function, Word thread, Label failed) {
