@@ -223,3 +223,16 @@ With `--threads 2`, on the idle time of a crowded machine, and ZGC in one batch 
 In the batches 400,070 and 400,110 a seeder ended without its statistics. We suspect that it got no CPU time for 10 s of its exit, and did not confirm that. Both batches passed on the later code.
 
 All six reports have an archive and a method that a plugin lacks, so we take them for [that fault of JDK 21](bugs/archive-of-jdk-21-hides-a-missing-method.md). With its fix, 220,077 and 410,048 are reported only for the seeder, whose own compilers run. In the other five it is plain `java`'s interpreter that returns a value, where compiled code throws. In 430,122 shared code throws too.
+
+### Beside the watch on libraries
+
+Ten runs at a time, on the idle time of a crowded machine, with ZGC in one batch of four on JDK 25. Each took 20 seeds after another from a multiple of 1,000, and every batch that began was judged. Together that is 1,800 seeds. Only 600 ran after the last change to what a seeder claims, and none on the last commit.
+
+| JDK | Seeds | Code | Seeds with a report |
+| --- | --- | --- | --- |
+| Temurin 25.0.3 | 720 from 500,000 to 505,000 | 74232d59 | None |
+| | 360 from 520,000 to 525,000 | 1dff0e88 | None |
+| conda-forge's 21 | 480 from 510,000 to 513,000 | 74232d59 | 15 |
+| | 240 from 530,000 to 533,000 | 1dff0e88 | 533,011 and 533,016 |
+
+All 17 have an archive and a call of a method that a plugin lacks, and all 17 passed when we ran them again without an archive. So they are [that fault of JDK 21](bugs/archive-of-jdk-21-hides-a-missing-method.md). In 14 it is plain `java`'s interpreter that returns a value. Only in 512,012 did an instance that runs cached code alone differ, and it threw the error that the specification asks for.

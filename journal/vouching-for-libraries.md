@@ -32,6 +32,13 @@ The decoder was held against `objdump` on 3.3 million instructions, of six such 
 
 Each of these was called before the work, on JDK 25, and the instance got its code for a buffer: zstd-jni 1.5.7, lz4-java 1.8.0, snappy-java 1.1.10, JNA 5.17 with `getpid`, tcnative 2.0.70, RocksDB 9.8.4 and sqlite-jdbc 3.50. So did one with Netty's transport, tcnative and the three compressors.
 
+A small program ran Netty's HTTP codec on pooled direct buffers, with about 2,000 entries. There was one seeder and one instance of each kind, on a crowded machine, so we timed nothing.
+
+| The instance calls | 74232d59: installed; turned away | c9ff8f7c |
+| --- | --- | --- |
+| No library | 1,844; 0 | 1,845; 0 |
+| zstd-jni | 1,626; 222 | 1,819; 0 |
+
 ## What it costs
 
 The start of `heap.so`, which also has [the new check of the symbols](bugs/symbol-of-another-function-crashes-the-jvm.md), took 9.8 ms against 9.1, in the medians of 150 alternating runs on a crowded machine. A program that only loads RocksDB, which has 12 MB of code, took 97 ms against 86, in the quickest of 30. With zstd-jni the noise hid any difference.

@@ -20,4 +20,15 @@ Smaller programs fitted with the same late buffers: `javac` in 475 and 497 MiB, 
 
 **Cause,** by reading. `MemoryBudget.allowance` takes only the rest of the heap and 192 MiB for what the service may yet need. It counts neither `MaxDirectMemorySize` nor a library's cache. So the seeder seeds in full, and cannot give its profiles and code back. [The late heap](stopped-seeder-outgrows-a-late-heap.md) was the same fault for the heap.
 
+**What failed.** A model tried two changes of the budget on JDK 25, with one run of each in 718 MiB, and kept neither.
+
+| Change | Result |
+| --- | --- |
+| A given `MaxDirectMemorySize` counts like the rest of the heap, so the seeder gets only its twelfth | It never reached that share, and was killed. |
+| It also counts as sure to be filled | The seeder shared only hot code from early on, and was killed all the same. |
+
+So the cause is not the allowance alone, but also what it counts. After 16,000 requests and 250 MiB of buffers, the JVM's tracking showed a seeder 116 MB above plain `java`: 39 in its heap, 36 in metaspace, 22 in code and 19 elsewhere. The budget counts two thirds of the profiles and of the entries' code, and nothing of the heap.
+
+**Left to try.** Have G1 give back its heap when a seeder stops, which it does not do below `MaxHeapFreeRatio`. Or let no instance seed whose limit cannot hold all its direct buffers, which would keep such a fleet cold.
+
 **Test.** `faults/seeding/seeder-outgrows-late-direct-buffers`, an expected failure that runs by hand, in about six minutes.
