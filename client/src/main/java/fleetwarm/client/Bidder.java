@@ -202,6 +202,18 @@ public final class Bidder {
     }
   }
 
+  /** For a seeder whose build was retired, with its round: it is at work again. */
+  public synchronized void startOver(long nowMs) {
+    if (isChosen() && stance != Stance.QUIT) {
+      stance = Stance.SEEDING;
+      lacking = 0;
+      lastWords = 0;
+      isLastWordHeard = false;
+      isDismissed = false;
+      speakAfter(0, nowMs);
+    }
+  }
+
   /** For a seeder: how far it has got, and its {@link Bid#lacking}. */
   public synchronized void report(Stance next, int unshared, long nowMs) {
     if (stance.holdsAPlace() && (next != stance || unshared != lacking)) {

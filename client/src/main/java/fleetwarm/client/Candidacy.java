@@ -113,6 +113,12 @@ public final class Candidacy implements Runnable, AutoCloseable {
     }
   }
 
+  /** See {@link Bidder#startOver}. */
+  public void startOver() {
+    Objects.requireNonNull(bidder).startOver(nowMs());
+    LockSupport.unpark(thread);
+  }
+
   @Override
   public void run() {
     CacheClient.Config known;

@@ -49,6 +49,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   private @Nullable Lack lack;
   private volatile Fitness fitness = Fitness.FIT;
   private boolean hasToldOfRoom;
+  private boolean hadCode;
 
   /** Starts to ask, on another thread. That calls {@code wake} once this instance is chosen. */
   public Volunteer(
@@ -129,6 +130,11 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
 
   /** For a seeder. */
   public void follow(Role seeder, Standing standing, long nowNs) {
+    if (hadCode && !standing.hasCode()) {
+      candidacy.startOver(); // Its build was retired.
+      progress = null;
+    }
+    hadCode = standing.hasCode();
     if (!isChosen() || (progress != null && nowNs - dueNs < 0)) {
       return;
     }

@@ -82,6 +82,10 @@ public final class Standing {
     hasCode = true;
   }
 
+  public synchronized boolean hasCode() {
+    return hasCode;
+  }
+
   /** At its exit it has saved all of the service that is hot, with or without evidence. */
   public synchronized void completed() {
     isComplete = true;

@@ -105,6 +105,9 @@ final class Progress {
 
   /** Seeders of early releases told shares below 100. */
   long percent() {
+    if (build.notes().revoked()) {
+      return 0;
+    }
     return stage().hasFinished() ? 100 : build.notes().seededPercent() % 100;
   }
 

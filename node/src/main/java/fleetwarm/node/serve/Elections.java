@@ -169,8 +169,12 @@ final class Elections {
 
   /** It reads nothing from the disk. */
   private Answer answerSeeder(Bid bid) {
-    Election election =
-        electionOf(new Contest(context.shelf().build(bid.fingerprint()).id(), bid.cohort()));
+    Holding build = context.shelf().build(bid.fingerprint());
+    if (bid.stance() == Stance.DONE && build.id().epoch() > 0 && build.entries() == 0) {
+      // It has yet to learn that a retire has dropped its code.
+      return new Answer.Casting(Answer.Casting.Verdict.TAKEN, Answer.Casting.NO_REPORTS);
+    }
+    Election election = electionOf(new Contest(build.id(), bid.cohort()));
     synchronized (election) {
       return election.hear(bid, /* rank= */ 0, () -> false, context.nowMs());
     }

@@ -10,6 +10,7 @@ import fleetwarm.node.replica.Quotas;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.FleetKey;
 import fleetwarm.protocol.Hash;
+import fleetwarm.protocol.Run;
 import fleetwarm.protocol.Stance;
 import fleetwarm.protocol.Traits;
 import java.nio.file.Path;
@@ -91,6 +92,23 @@ class AwaitAutoSeedTest {
     follow(SECOND, "shops", cluster.key).reportCold(Census.NO_ROOM_TO_SEED);
     LocalCluster.await("its word", () -> run("status").out().contains(Census.NO_ROOM_TO_SEED));
     assertThat(await("0s").err()).contains(SECOND + " has no code yet");
+  }
+
+  @Test
+  void await_buildWithNoCodeThatCannotSeed_fails() throws Exception {
+    CacheClient unable = follow(SECOND, "shops", cluster.key);
+    unable.reportCold(Census.CANNOT_SEED + "a test");
+    unable.reportRun(Run.State.UNABLE, "a test");
+    assertThat(unable.save(30_000)).isEmpty();
+    LocalCluster.await("its word", () -> run("status").out().contains(Census.CANNOT_SEED));
+    assertThat(await("0s").err()).contains(SECOND + " has no code yet");
+  }
+
+  @Test
+  void await_revokedBuild_failsAndStatusShowsNoFullShare() throws Exception {
+    assertThat(run("revoke", "--expect=0", "main").status()).isZero();
+    assertThat(await("1h").err()).contains("is revoked");
+    assertThat(run("status").out()).doesNotContain("100%");
   }
 
   @Test
