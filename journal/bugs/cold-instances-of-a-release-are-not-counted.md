@@ -1,4 +1,4 @@
-# Instances of a build with no code are not counted with their release (open)
+# Instances of a build with no code are not counted with their release
 
 **Found by** a model tester, at 74232d59.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 2 of 2, once at 9b70304c, and twice by hand. In the control both instances have the seeder's collector.
 
-**Test.** `faults/cluster/cold-instances-of-a-release-are-not-counted`, an expected failure.
+**Fix.** Both commands also count the instances of the same service whose polls tell that name and no entries.
+
+**Test.** `faults/cluster/cold-instances-of-a-release-are-not-counted`.
+
+**Cost.** While it lacks confirmations, `revoke --expect` asks each node one more question. Another program with the same name, the same service and no code now counts too, and so can stand in for a frozen instance.

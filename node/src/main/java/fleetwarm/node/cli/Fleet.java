@@ -3,6 +3,8 @@ package fleetwarm.node.cli;
 import fleetwarm.protocol.Census;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
+import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Scope;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +39,22 @@ record Fleet(Hash fingerprint, Map<String, Long> byState) {
 
   long instances() {
     return byState.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * How many of its instances tell this name, which a build with no code does not have yet. It is 0
+   * for one of the named builds, and for another service's.
+   */
+  long namesakesOf(String name, List<Build> named) {
+    String owner = Scope.ownerOf(fingerprint);
+    if (named.stream().anyMatch(build -> build.fingerprint().equals(fingerprint))
+        || named.stream().noneMatch(build -> Scope.ownerOf(build.fingerprint()).equals(owner))) {
+      return 0;
+    }
+    return byState.entrySet().stream()
+        .filter(state -> state.getKey().contains(Census.naming(name)))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   long warm() {

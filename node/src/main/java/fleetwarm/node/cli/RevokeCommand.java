@@ -10,6 +10,8 @@ import fleetwarm.protocol.Epochs;
 import fleetwarm.protocol.Hash;
 import fleetwarm.protocol.Member;
 import fleetwarm.protocol.NodeStatus.Build;
+import fleetwarm.protocol.Presence;
+import fleetwarm.protocol.Request;
 import fleetwarm.protocol.Revocation;
 import fleetwarm.protocol.Scope;
 import fleetwarm.protocol.Traits;
@@ -82,7 +84,11 @@ final class RevokeCommand extends CacheCommand {
    * @param isSaved whether a majority has each build's revocation
    * @param problems why some nodes did not count
    */
-  private record Count(boolean isSaved, int confirmed, Set<String> problems) {}
+  private record Count(boolean isSaved, int confirmed, Set<String> problems) {
+    Count and(long more) {
+      return new Count(isSaved, confirmed + (int) more, problems);
+    }
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -193,6 +199,9 @@ final class RevokeCommand extends CacheCommand {
     Headcount headcount = new Headcount();
     while (true) {
       Count count = count(admin, all, builds, headcount);
+      if (expected != null && count.confirmed() < expected) {
+        count = count.and(countCold(admin, survey, builds));
+      }
       Duration waited = Duration.ofNanos(System.nanoTime() - startNs);
       boolean isEnough =
           expected == null ? waited.compareTo(DROP_TIME) >= 0 : count.confirmed() >= expected;
@@ -215,6 +224,23 @@ final class RevokeCommand extends CacheCommand {
       isSaved &= isAMajority(told.stream().filter(Confirmations::isRevoked).toList());
     }
     return new Count(isSaved, expected == null ? headcount.all() : headcount.atOnce(), problems);
+  }
+
+  /** Instances of a build with no code hear of no revocation, but say that they have no entries. */
+  private long countCold(CacheAdmin admin, Survey survey, List<Build> revoked)
+      throws InterruptedException {
+    var told = admin.presence(survey.answering(), new Request.AskPresence(wanted, List.of()));
+    Set<Hash> empty =
+        told.presences().stream()
+            .flatMap(presence -> presence.cohorts().stream())
+            .map(Presence.Cohort::build)
+            .collect(Collectors.toSet());
+    return empty.isEmpty()
+        ? 0
+        : Fleet.of(admin.census(survey.answering())).stream()
+            .filter(fleet -> empty.contains(fleet.fingerprint()))
+            .mapToLong(fleet -> fleet.namesakesOf(wanted, revoked))
+            .sum();
   }
 
   private static long nowMs() {

@@ -67,7 +67,11 @@ final class StatusCommand extends CacheCommand {
         builds.stream().collect(Collectors.toMap(Build::fingerprint, build -> build));
     fleets =
         fleets.stream()
-            .filter(fleet -> wanted == null || shown.containsKey(fleet.fingerprint()))
+            .filter(
+                fleet ->
+                    wanted == null
+                        || shown.containsKey(fleet.fingerprint())
+                        || fleet.namesakesOf(wanted, builds) > 0)
             .toList();
     PrintWriter out = new PrintWriter(new BufferedWriter(commandLine().getOut()));
     if (json) {
