@@ -1,9 +1,12 @@
 package fleetwarm.hotspot.instance;
 
+import fleetwarm.hotspot.install.ForeignCode;
 import fleetwarm.hotspot.wire.Locks;
 import fleetwarm.hotspot.wire.Ports;
 import fleetwarm.hotspot.wire.Sessions;
+import fleetwarm.hotspot.wire.Waits;
 import java.io.File;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a service look ended to others, once its threads stand still and its seeder works on. */
@@ -40,7 +43,9 @@ final class Departure {
     // A session can hold a lock too, so it waits a little for a write to end.
     if ((locks == null || locks.releaseIfQuiet() || isOverdue) && hasSessions) {
       hasSessions = false;
-      Sessions.release(statistics);
+      // A library may yet flush through any other at the halt.
+      BitSet only = ForeignCode.isOnlyTheJdks() ? null : Waits.of(libraries.threadsOutside());
+      Sessions.release(only, statistics);
     }
     return true;
   }

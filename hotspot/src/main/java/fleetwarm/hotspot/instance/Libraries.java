@@ -58,6 +58,17 @@ final class Libraries {
     return false;
   }
 
+  /** The ids of the service's threads in native code, once none is in a library's call. */
+  BitSet threadsOutside() {
+    BitSet ids = new BitSet();
+    for (Thread thread : threads()) {
+      if (isServices(thread) && VmThread.isInNativeCode(thread) && !isAttached(thread)) {
+        ids.set(VmThread.idOf(thread));
+      }
+    }
+    return ids;
+  }
+
   private boolean isServices(@Nullable Thread thread) {
     return thread != null && thread.getThreadGroup() != own;
   }

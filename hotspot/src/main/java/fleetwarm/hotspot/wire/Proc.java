@@ -30,7 +30,11 @@ public final class Proc {
   }
 
   static boolean holdsALock(int descriptor) {
-    return textOf("/proc/self/fdinfo/" + descriptor).contains("\nlock:");
+    return ofDescriptor(descriptor).contains("\nlock:");
+  }
+
+  static String ofDescriptor(int descriptor) {
+    return textOf("/proc/self/fdinfo/" + descriptor);
   }
 
   private static int[] numbersIn(String folder) {

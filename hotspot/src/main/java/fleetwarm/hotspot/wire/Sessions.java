@@ -2,6 +2,7 @@ package fleetwarm.hotspot.wire;
 
 import fleetwarm.hotspot.machine.Raw;
 import java.io.File;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +26,20 @@ public final class Sessions {
 
   private Sessions() {}
 
-  /** It spares the standard outputs, their copies, and the pipe that this path may name. */
-  public static void release(@Nullable File spared) {
-    new Sessions().closeAllBut(spared == null ? "" : spared.getPath());
+  /**
+   * It spares the standard outputs, their copies, and the pipe that this path may name.
+   *
+   * @param only the descriptors to look at, or null for all
+   */
+  public static void release(@Nullable BitSet only, @Nullable File spared) {
+    new Sessions().close(only, spared == null ? "" : spared.getPath());
   }
 
-  private void closeAllBut(String path) {
+  private void close(@Nullable BitSet only, String path) {
     long[] spared = {streamOf(FSTAT, 1), streamOf(FSTAT, 2), streamOf(STAT, Raw.allocate(path))};
     Silencer silencer = new Silencer();
     for (int each : Proc.descriptors()) {
-      long stream = streamOf(FSTAT, each);
+      long stream = only == null || only.get(each) ? streamOf(FSTAT, each) : 0;
       boolean isSpared = stream == 0 || isOurs(each, Raw.i4(stat + MODE) & KIND);
       for (long other : spared) {
         isSpared |= stream == other;
