@@ -77,6 +77,9 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A quicker heir](a-quicker-heir.md)
 - [Sharing the hot list](sharing-the-hot-list.md)
 - [What is left of a warm start](a-warm-starts-remainder.md)
+- [Vouching for a service's libraries](vouching-for-libraries.md)
+- [The annotation and an image's `LD_PRELOAD`](the-images-preload.md)
+- [When a chosen seeder is done](when-a-seeder-is-done.md)
 - [What an early start loses beyond plain `java`](an-early-start.md)
 - [Receivers by calling context](receivers-by-context.md)
 - [Steady speed with receivers by context](steady-speed-with-contexts.md)
@@ -119,6 +122,7 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [Where names, pins and the seeded share are kept](names-and-pins.md)
 - [What a publish costs](cost-of-a-publish.md)
 - [A key belongs to one service](service-keys.md)
+- [The rest of a download](the-rest-of-a-download.md)
 
 ## The nodes
 
@@ -152,6 +156,9 @@ names, and [the manual](../README.md#docs) describes today's product. The files 
 - [A release, defined once](a-release-defined-once.md)
 - [Overload](overload.md)
 - [Why the feeds of 50 seeded builds were late](late-feeds.md)
+- [One stored state of seeding](one-state-of-seeding.md)
+- [Settling a retire without a member](runoffs.md)
+- [The cache at its limits](the-cache-at-its-limits.md)
 
 ## The small runtime
 

@@ -35,3 +35,16 @@ It needs the status. That of `System.exit` is on the stack. After `main` it is i
 If the status is unknown, or the heap is too full for the deadline, the seeder waits no longer than any instance, and its last entries are lost. Before, the service ran on for minutes.
 
 The deadline starts only after the service's hooks and the agents' last events, which plain `java` waits for without limit too.
+
+## What a suspension does not stop
+
+A model tester ran real libraries in a seeder, and found five bugs with one cause: the process outlives the service. SQLite [committed a statement](bugs/ended-seeder-finishes-a-native-call.md), Redis [handed a job to a suspended thread](bugs/ended-seeder-keeps-its-connections.md), JNA [ran callbacks](bugs/ended-seeder-runs-callbacks.md), [a timer fired](bugs/ended-seeder-wakes-a-native-timer.md), and [locks stayed](bugs/ended-seeder-with-a-library-keeps-its-locks.md).
+
+| Option | Verdict |
+| --- | --- |
+| Delete the work at the exit | It would end the cause. But a short job compiles nearly all its code there, and would never seed. Not built. |
+| End at once if the service has called any library | The same for every job with zstd or SQLite. Not built. |
+| Park foreign threads in a signal's handler | One may hold `malloc`'s lock, and a destructor may join it. Not built. |
+| End at once only while a thread is inside a library, and close all else | Chosen. |
+
+The first version had three bugs of its own, which two other testers found within half an hour. A barred thread [was never let go](bugs/library-cannot-join-its-thread-after-a-seeders-exit.md), a carrier [passed for a library's call](bugs/virtual-thread-passes-for-a-librarys-call.md), and a library's [last flush was lost](bugs/ended-seeder-cuts-off-a-librarys-destructor.md). Each step towards looking ended is another mechanism. If more such bugs come, the first option deserves a trial, with a next run that goes on from the saved profiles.
