@@ -49,6 +49,8 @@ A minority vanishes at the votes. The schedule then cuts off another minority at
 | The refusal of publishes during a runoff | 31 |
 | The entry that stores a failure | 92 |
 
+The real code then kept every promise in 2,000 such schedules. So it did in 3,000 ordinary ones and 3,000 with changes of members, when runoffs began at once. On real nodes, two of this release settled a retire without one of 160ad050, and one of each waited for the third, as before.
+
 The first schedule struck at random times. It missed the lead of one in 600 runs, and found the second row in only 4.
 
 ## What stays

@@ -8,6 +8,6 @@
 
 **Fix.** After 15 s, any confirmed majority settles the attempt in a [runoff](../runoffs.md).
 
-**Cost.** Such a retire now mostly drops the build, where it used to fail once the member was back. The tool has always said that it may. A vote's message is about 90 bytes longer, and a runoff takes three or four commits on each node.
+**Cost.** Such a retire now mostly drops the build, where it used to fail once the member was back. The tool has always said that it may. From then on `revoke` needs its fingerprint, as for any retired build, where its name used to do until the member was back. A vote's message is about 90 bytes longer, and a runoff takes three or four commits on each node.
 
 **Test.** `faults/cluster/open-retire-keeps-its-build-from-saving`, `VotesTest`, and the schedules of `SimulationTest` in which members vanish at a vote. Without runoffs, 284 of 600 of those failed.

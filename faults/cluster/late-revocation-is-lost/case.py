@@ -21,12 +21,12 @@ def loses(r, c, name, during_a_retire):
     assert len(c("publish", name, "*", 5, 100)) == 5
     c("name", name, name)
     print(f"== node 2 is cut off {'during a retire' if during_a_retire else 'with no retire'}")
-    if during_a_retire:
-        retire_by_halves(r, name)
+    finish = retire_by_halves(r, name) if during_a_retire else lambda: None
     r.shape([2], [0, 1, NEAR], cut=True)
     done = r.admin("revoke", name, at=[0, 1])
     if done.returncode:
         could_not_run("the revocation was not saved:", done.stderr)
+    finish()
 
     r.wipe(1)
     for a, b in (1, 2), (2, 1), (2, 0), (NEAR, 2):  # The partition heals, but node 0 can call nobody.

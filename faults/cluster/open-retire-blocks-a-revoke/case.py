@@ -5,6 +5,7 @@ import socket
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rig import Rig, broken, until
 
@@ -51,12 +52,12 @@ def revokes(version, during_a_retire):
     time.sleep(5)
     print(f"== a node dies {'during a retire' if during_a_retire else 'with no retire'}")
     if during_a_retire:
-        said = rig.run("retire", name, FLEETWARM_CACHE=doors)[1]
-        if "may yet be retired" not in said:
-            broken("the node did not die between hold and vote: " + said)
+        # The votes stay open for only 15 s, most of which the tool waits.
+        retire = ThreadPoolExecutor().submit(rig.run, "retire", name, FLEETWARM_CACHE=doors)
+        until(lambda: retire.done() or rig.nodes[2].poll() is not None, 180)
     else:
         rig.stop(2, signal.SIGKILL)
-    time.sleep(0 if during_a_retire else 10)  # The others soon end the epoch by themselves.
+    time.sleep(0 if during_a_retire else 10)
     states = [rig.get(node, "/ready")[1].strip() for node in (0, 1)]
     if states != ["ready", "ready"]:
         broken(f"the others are {states}")
@@ -64,6 +65,8 @@ def revokes(version, during_a_retire):
     dropped = until(lambda: "revoked" in rig.log(name), 3)
     print("expected: the other two are ready, so the revocation is saved, and the instance drops the code")
     print(f"got:      revoke {status}, dropped: {dropped}; {said.splitlines()[-1]}", flush=True)
+    if during_a_retire and "may yet be retired" not in retire.result()[1]:
+        broken("the node did not die between hold and vote: " + retire.result()[1])
     instance.kill()
     rig.start(2)
     if not rig.ready():
