@@ -34,7 +34,7 @@ Ballots with proposers would have needed calls of their own between nodes, and a
 | An old score comes back after the end. | Both outcomes lie in the log: the next epoch, or an entry among the members' ballots. |
 | Nodes of 160ad050 give up by themselves. | They vouch for nothing, and read a score as two holds, which they ignore. After a run of one, a node forgets its scores. |
 
-**The wait** was first 6 s. The tool then saw the runoff's end within its own wait, and five cases no longer met the open votes that they test. It is now 15 s, so that the unanimous rule decides for as long as a tool waits.
+**The wait** was first 6 s. The tool then saw the runoff's end within its own wait, and five cases no longer met the open votes that they test. It is now 18 s, which is more than a hold's 5 s and the tool's 12 s together, so the unanimous rule decides for as long as a tool waits. The simulations below ran with 15 s.
 
 ## What the simulation finds
 
@@ -55,5 +55,5 @@ The first schedule struck at random times. It missed the lead of one in 600 runs
 
 ## What stays
 
-- A majority must run this release, and be able to vouch. If most nodes restart at once within those 15 s, they are confirmed only when all are back, and then count the votes as before. Only if a member vanishes again just then do they wait for it.
+- A majority must run this release, and be able to vouch. If most nodes restart at once within those 18 s, they are confirmed only when all are back, and then count the votes as before. Only if a member vanishes again just then do they wait for it.
 - A node that is rolled back to 160ad050 in the second that a runoff takes forgets that it has a score. In a cluster of five it could then save with two members that have heard of none, while the node that has just ended the epoch is cut off. That was not simulated.

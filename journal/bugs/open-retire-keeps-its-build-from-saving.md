@@ -6,7 +6,7 @@
 
 **Cause.** The missing member may have counted all votes and dropped the build, or may have no vote. The others could neither go on in the old epoch nor know that they might end it.
 
-**Fix.** After 15 s, any confirmed majority settles the attempt in a [runoff](../runoffs.md).
+**Fix.** After 18 s, any confirmed majority settles the attempt in a [runoff](../runoffs.md).
 
 **Cost.** Such a retire now mostly drops the build, where it used to fail once the member was back. The tool has always said that it may. From then on `revoke` needs its fingerprint, as for any retired build, where its name used to do until the member was back. A vote's message is about 90 bytes longer, and a runoff takes three or four commits on each node.
 

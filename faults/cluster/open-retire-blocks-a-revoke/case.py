@@ -52,7 +52,7 @@ def revokes(version, during_a_retire):
     time.sleep(5)
     print(f"== a node dies {'during a retire' if during_a_retire else 'with no retire'}")
     if during_a_retire:
-        # The votes stay open for only 15 s, most of which the tool waits.
+        # The votes stay open for only 18 s, most of which the tool waits.
         retire = ThreadPoolExecutor().submit(rig.run, "retire", name, FLEETWARM_CACHE=doors)
         until(lambda: retire.done() or rig.nodes[2].poll() is not None, 180)
     else:

@@ -33,7 +33,7 @@ def faults_before_a_vote(r):
 def retire_by_halves(r, name):
     """From the first vote on, node 2's answers no longer reach its peers, so it alone counts the votes.
 
-    It returns at once then, since the others' votes stay open for only 15 s. Call what it gives to wait for the tool.
+    It returns at once then, since the others' votes stay open for only 18 s. Call what it gives to wait for the tool.
     """
 
     def cut():

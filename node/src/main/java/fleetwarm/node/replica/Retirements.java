@@ -37,8 +37,8 @@ final class Retirements {
   /** Longer than a tool waits for the slowest member's hold. */
   private static final long HOLD_MS = 5_000;
 
-  /** Longer than a tool waits for the count, so that a member which is only slow has its say. */
-  private static final long OVERDUE_MS = 15_000;
+  /** Longer than a hold and a tool's wait for the count, so that a slow member has its say. */
+  private static final long OVERDUE_MS = 18_000;
 
   /**
    * What only this process knows of a stake.

@@ -20,7 +20,7 @@ final class Schedule {
   private static final long RECOVERY_MS = 15_000;
   private static final long SETTLE_MS = 12_000;
   private static final long FETCH_MS = 2_000;
-  private static final long RUNOFF_ENDS_MS = 23_000;
+  private static final long RUNOFF_ENDS_MS = 27_000;
 
   /** What happened, to show that the schedules are not idle. */
   record Totals(long saved, long retired, long reads, long wipes, long oldDisks, long twins) {

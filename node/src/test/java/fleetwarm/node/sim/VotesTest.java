@@ -73,7 +73,7 @@ class VotesTest {
       node.start();
       world.runFor(1_500);
     }
-    world.runFor(2 * SETTLE_MS);
+    world.runFor(3 * SETTLE_MS);
 
     assertThat(others).extracting(VotesTest::epochOf).containsOnly(1L);
     assertThat(others).allMatch(node -> node.replica.heldBuilds().isEmpty());
