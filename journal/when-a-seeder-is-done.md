@@ -7,11 +7,11 @@
 | Option | Verdict |
 | --- | --- |
 | A least share of a core | A service with thin traffic would never finish. Not built. |
-| The CPU time of the service's threads | It needs a walk over all threads, misses those that have ended, and counts the JDK's timers. Not built. |
+| The CPU time of the service's threads | Chosen beside the samples. It is the process's time less that of the JVM's threads and ours. It needs a walk over all threads, and thin traffic takes long to add up. |
 | Many different methods run | A large boot with small requests would never finish. Not built. |
 | Samples that find a thread in C2's code for the service | Chosen. The heat map takes them anyway. |
 
-A first release's seeder needs 32 such samples from at least 7 s after its last new code, beside what it needed before. Busy payments gives 130 to 190 a second, and the quiet spell is 10 s at least, so that costs it nothing. An heir skips the quiet spell only if it has run most of the last release's hot methods, and has had 32 samples in the last second.
+A first release's seeder needs 32 such samples from at least 7 s after its last new code, or 3 s of its service's threads, beside what it needed before. Busy payments gives 130 to 190 a second, and the quiet spell is 10 s at least, so that costs it nothing. An heir skips the quiet spell only if it has run most of the last release's hot methods, and has had 32 samples or a quarter of a core in the last second.
 
 The quiet spell is a quarter of the seeder's age. That age is now at most its CPU time, so an idle hour no longer adds a quarter of an hour.
 
@@ -23,7 +23,9 @@ Payments ran with `--auto-seed` and the serial collector on one core, on a crowd
 | Its heir | 50.7, 55.9; 6,568, 6,582 | 58.2, 53.9; 6,596, 6,617 |
 | Idle for 240 s, and then busy | 141.8; 6,666 | 64.9; 6,677 |
 
-The first two rows differ by less than their runs do. We did not time the code that these seeders left.
+The first two rows differ by less than their runs do. We did not time the code that these seeders left. These runs were of the samples alone, and the threads' time can only end a wait sooner.
+
+**A wrong guess.** We first took the samples alone, as every busy service seemed bound to spend some time in its own code. A model tester's service that compresses its answers then [finished after 363 s in place of 28](bugs/seeder-that-compresses-finishes-late.md). Samples also miss lambdas that the JDK's streams have inlined.
 
 ## The late seeder
 
@@ -37,4 +39,4 @@ That rollout also had three cohorts, and at its commit a seeder with a short swe
 
 - The service's own work passes for traffic, if it goes on for 7 s after the last new code: a busy timer, a very long boot, or some minutes of health checks. [No sensor can tell](evidence-for-await.md) those from requests.
 - Traffic that ends within those 7 s leaves the seeder unfinished until more comes.
-- A service that spends nearly all its time deep in the JDK or in native code finishes later, as it must first spend up to a second in its own compiled code.
+- The JVM's threads are known by their names, so one of a later JDK's may count as the service's.

@@ -1,4 +1,4 @@
-# A build that is retired beside its finished seeder never counts as seeded again (open)
+# A build that is retired beside its finished seeder never counts as seeded again
 
 **Found by** a model tester, at 0719e5cf.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 2 of 2. In the control the seeder is gone before the retire, the next start is chosen, and `await` passes.
 
-**Test.** `faults/seeding/retired-build-of-a-finished-seeder-is-never-seeded`, an expected failure.
+**Fix.** A seeder that starts over [finishes anew](await-never-passes-after-a-retire.md). Two models found this apart.
+
+**Test.** `faults/seeding/retired-build-of-a-finished-seeder-is-never-seeded`.
+
+**Cost.** None that we know of.

@@ -1,4 +1,4 @@
-# A busy seeder whose time goes to native code finishes many minutes late (open)
+# A busy seeder whose time goes to native code finishes many minutes late
 
 **Found by** a model tester, at 0719e5cf.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 2 of 2 had not finished after 60 s of their CPU time. The one that was left to run finished after 363 s of it, and 548 s by the clock. They took 28 s at 74232d59, and 27 s at 160ad050. In the control the work is a Java loop, and the seeder finishes after 10 s.
 
-**Test.** `faults/seeding/seeder-that-compresses-finishes-late`, an expected failure.
+**Fix.** 3 s of the CPU time of [the service's own threads](../when-a-seeder-is-done.md) count in place of the samples.
+
+**Test.** `faults/seeding/seeder-that-compresses-finishes-late` and `ProgressTest`.
+
+**Cost.** From the end of its sweep until it is done, a chosen seeder reads a file for each thread, once a second at most. A thread of the service that only burns time passes for traffic again.

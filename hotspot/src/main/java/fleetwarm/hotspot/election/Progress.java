@@ -23,11 +23,18 @@ final class Progress {
   /** A busy service takes a tenth of a second for them, and a nearly idle one a second of work. */
   private static final int PROOF_SAMPLES = 32;
 
+  /**
+   * In place of those, in one second. Samples miss native code, and what the JDK's code inlines.
+   */
+  private static final long BUSY_NS = 250_000_000;
+
   private final long startNs;
   private int methods;
   private long grewAtNs;
   private long grewAtCpuNs;
   private long lastSamples;
+  private long lastServiceNs;
+  private long serviceNsOfABoot;
   private long samplesOfABoot;
 
   Progress(long nowNs) {
@@ -41,10 +48,13 @@ final class Progress {
    * Call it each second.
    *
    * @param cpuNs the time that the process has used
+   * @param serviceNs see {@link ServiceTime}
    */
-  Stance judge(Role.Output output, long cpuNs, long nowNs) {
+  Stance judge(Role.Output output, long cpuNs, long serviceNs, long nowNs) {
     int published = output.methods();
-    boolean isBusy = output.samples() - lastSamples >= PROOF_SAMPLES;
+    boolean isBusy =
+        output.samples() - lastSamples >= PROOF_SAMPLES || serviceNs - lastServiceNs >= BUSY_NS;
+    lastServiceNs = serviceNs;
     lastSamples = output.samples();
     if (output.isKnownTraffic() && isBusy && !output.hasMoreToCome() && published > 0) {
       return Stance.DONE;
@@ -54,7 +64,10 @@ final class Progress {
       grewAtNs = nowNs;
       grewAtCpuNs = cpuNs;
     }
-    samplesOfABoot = nowNs - grewAtNs < BOOT_ENDS_NS ? output.samples() : samplesOfABoot;
+    if (nowNs - grewAtNs < BOOT_ENDS_NS) {
+      samplesOfABoot = output.samples();
+      serviceNsOfABoot = serviceNs;
+    }
     // The time in which it waited for its traffic makes it no older.
     long ageNs = Math.min(grewAtNs - startNs, grewAtCpuNs);
     if (output.hasMoreToCome()
@@ -62,7 +75,9 @@ final class Progress {
       return Stance.SEEDING;
     }
     boolean hasTraffic =
-        cpuNs - grewAtCpuNs >= PROOF_CPU_NS && output.samples() - samplesOfABoot >= PROOF_SAMPLES;
+        cpuNs - grewAtCpuNs >= PROOF_CPU_NS
+            && (output.samples() - samplesOfABoot >= PROOF_SAMPLES
+                || serviceNs - serviceNsOfABoot >= PROOF_CPU_NS);
     return published > 0 && hasTraffic ? Stance.DONE : Stance.IDLE;
   }
 }

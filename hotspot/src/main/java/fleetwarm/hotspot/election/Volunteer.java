@@ -46,6 +46,7 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
   private final Starvation starvation = new Starvation();
   private long dueNs = startNs + FIRST_LOOK_NS;
   private @Nullable Progress progress;
+  private @Nullable ServiceTime serviceTime;
   private @Nullable Lack lack;
   private volatile Fitness fitness = Fitness.FIT;
   private boolean hasToldOfRoom;
@@ -140,8 +141,14 @@ public final class Volunteer implements Candidacy.Listener, AutoCloseable {
     }
     progress = progress != null ? progress : new Progress(nowNs);
     dueNs = nowNs + JUDGE_NS;
-    Stance stance = progress.judge(seeder.output(), CpuTime.ofProcessNs(), nowNs);
-    if (starvation.judge(seeder.keepsC2Waiting(), CpuTime.ofProcessNs(), nowNs)
+    Role.Output output = seeder.output();
+    if (serviceTime == null && !output.hasMoreToCome()) {
+      serviceTime = new ServiceTime();
+    }
+    long cpuNs = CpuTime.ofProcessNs();
+    long serviceNs = serviceTime == null ? 0 : serviceTime.at(cpuNs);
+    Stance stance = progress.judge(output, cpuNs, serviceNs, nowNs);
+    if (starvation.judge(seeder.keepsC2Waiting(), cpuNs, nowNs)
         && standing.stance(stance) == Stance.SEEDING) {
       candidacy.report(Stance.SEEDING, Bid.STARVES);
       return;

@@ -11,6 +11,7 @@ class ProgressTest {
 
   private final Progress progress = new Progress(0);
   private long samples;
+  private long serviceNs;
 
   /** The service's code has run since the last call. */
   private Stance busy(int methods, boolean hasMore, boolean isKnown, long cpuNs, long nowNs) {
@@ -19,7 +20,7 @@ class ProgressTest {
   }
 
   private Stance judge(int methods, boolean hasMore, boolean isKnown, long cpuNs, long nowNs) {
-    return progress.judge(new Output(methods, hasMore, isKnown, samples), cpuNs, nowNs);
+    return progress.judge(new Output(methods, hasMore, isKnown, samples), cpuNs, serviceNs, nowNs);
   }
 
   @Test
@@ -54,6 +55,15 @@ class ProgressTest {
     busy(900, false, false, 26 * S, 26 * S);
     assertThat(judge(900, false, false, 600 * S, 600 * S)).isEqualTo(Stance.IDLE);
     assertThat(busy(900, false, false, 601 * S, 601 * S)).isEqualTo(Stance.DONE);
+  }
+
+  @Test
+  void judge_serviceThatWorksInNativeCode_isDoneAfterTheQuietSpell() {
+    judge(900, false, false, 20 * S, 20 * S);
+    serviceNs = 6 * S;
+    assertThat(judge(900, false, false, 26 * S, 26 * S)).isEqualTo(Stance.SEEDING);
+    serviceNs = 10 * S;
+    assertThat(judge(900, false, false, 30 * S, 30 * S)).isEqualTo(Stance.DONE);
   }
 
   @Test

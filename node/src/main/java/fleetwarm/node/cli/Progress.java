@@ -103,17 +103,21 @@ final class Progress {
     return stage.hasFinished() && build.entries() == 0 ? AutoSeeding.NONE : stage;
   }
 
+  private boolean hasFinished() {
+    return build.entries() > 0 && cohorts.haveFinished(judged);
+  }
+
   /** Seeders of early releases told shares below 100. */
   long percent() {
     if (build.notes().revoked()) {
       return 0;
     }
-    return stage().hasFinished() ? 100 : build.notes().seededPercent() % 100;
+    return hasFinished() ? 100 : build.notes().seededPercent() % 100;
   }
 
   /** Whether it is not seeded, but a seeder has been chosen or some cohort has finished. */
   boolean isPartly() {
-    return !stage().hasFinished()
+    return !hasFinished()
         && (hasChosenSeeders()
             || cohorts.tags().stream().anyMatch(tag -> cohorts.stageOf(tag).hasFinished()));
   }

@@ -163,7 +163,10 @@ final class Metrics {
       Cohorts cohorts = new Cohorts(build.notes());
       AutoSeeding stage = cohorts.stageOf(cohorts.tags());
       for (String name : build.notes().names()) {
-        double share = stage.hasFinished() ? 1 : build.notes().seededPercent(name) % 100 / 100.0;
+        double share =
+            cohorts.haveFinished(cohorts.tags())
+                ? 1
+                : build.notes().seededPercent(name) % 100 / 100.0;
         seeded.labelValues(digits, name).set(build.notes().revoked() ? 0 : share);
       }
       if (stage.isOpen() && cohorts.hasChosenSeeders()) {

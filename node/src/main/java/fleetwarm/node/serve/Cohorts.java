@@ -34,6 +34,9 @@ public final class Cohorts {
   /** Those of the seeders with {@code --seed}. */
   private final Set<String> declared = new HashSet<>();
 
+  /** Those of them with a final note, be it of a program that may not be the service. */
+  private final Set<String> vouchedFor = new HashSet<>();
+
   public Cohorts(BuildNotes notes) {
     this.notes = notes;
     for (Note note : notes.rounds()) {
@@ -46,6 +49,9 @@ public final class Cohorts {
     }
     for (String cohort : Contest.seedersRuns(notes).map(Run::cohort).distinct().toList()) {
       declared.add(tagOf(cohort));
+      if (Contest.runs(notes, cohort).stream().anyMatch(run -> run.state() == Run.State.SEEDED)) {
+        vouchedFor.add(tagOf(cohort));
+      }
       if (Contest.hasFinalNote(notes, cohort)) {
         finished.putIfAbsent(tagOf(cohort), Round.SEEDED_AHEAD);
       }
@@ -105,6 +111,13 @@ public final class Cohorts {
   boolean overlooks(String cohort) {
     Set<String> tags = tags();
     return !tags.contains(UNLISTED) && !tags.contains(tagOf(cohort));
+  }
+
+  /**
+   * Whether some seeder has finished in each. A gate also needs to know that it was the service.
+   */
+  public boolean haveFinished(Collection<String> tags) {
+    return tags.stream().allMatch(tag -> stageOf(tag).hasFinished() || vouchedFor.contains(tag));
   }
 
   public AutoSeeding stageOf(Collection<String> tags) {

@@ -51,7 +51,7 @@ record Contest(BuildId build, String cohort) {
             .allMatch(run -> run.state() != Run.State.SEEDED && !run.detail().isEmpty());
   }
 
-  private static List<Run> runs(BuildNotes notes, String cohort) {
+  static List<Run> runs(BuildNotes notes, String cohort) {
     Set<Long> turns = new HashSet<>(); // A run's last word comes first.
     return seedersRuns(notes)
         .filter(run -> run.cohort().equals(cohort) && turns.add(run.turn()))
