@@ -1,4 +1,4 @@
-# A seeder outgrows its container when direct buffers fill late (open)
+# A seeder outgrew its container when direct buffers filled late
 
 **Found by** a model tester, by reading, at 74232d59.
 
@@ -20,7 +20,7 @@ Smaller programs fitted with the same late buffers: `javac` in 475 and 497 MiB, 
 
 **Cause,** by reading. `MemoryBudget.allowance` takes only the rest of the heap and 192 MiB for what the service may yet need. It counts neither `MaxDirectMemorySize` nor a library's cache. So the seeder seeds in full, and cannot give its profiles and code back. [The late heap](stopped-seeder-outgrows-a-late-heap.md) was the same fault for the heap.
 
-**What failed.** A model tried two changes of the budget on JDK 25, with one run of each in 718 MiB, and kept neither.
+**What failed.** A model tried two changes of the budget on JDK 25, with one run of each in 718 MiB, and neither was enough.
 
 | Change | Result |
 | --- | --- |
@@ -29,6 +29,10 @@ Smaller programs fitted with the same late buffers: `javac` in 475 and 497 MiB, 
 
 So the cause is not the allowance alone, but also what it counts. After 16,000 requests and 250 MiB of buffers, the JVM's tracking showed a seeder 116 MB above plain `java`: 39 in its heap, 36 in metaspace, 22 in code and 19 elsewhere. The budget counts two thirds of the profiles and of the entries' code, and nothing of the heap.
 
-**Left to try.** Have G1 give back its heap when a seeder stops, which it does not do below `MaxHeapFreeRatio`. Or let no instance seed whose limit cannot hold all its direct buffers, which would keep such a fleet cold.
+**Fix.** The part of a given `MaxDirectMemorySize` that is not yet filled counts as sure to be filled. And a seeder that has stopped has G1 give back all but a tenth of its free heap while under 96 MiB are left. With both, the seeder served in 718 MiB, with peaks of 688 and 688 on JDK 25 and 689 on JDK 21. We did not try the second change alone.
 
-**Test.** `faults/seeding/seeder-outgrows-late-direct-buffers`, an expected failure that runs by hand, in about six minutes.
+**Left.** Nothing announces a library's own cache, or direct buffers with no given size. Only the heap is given back for those. Netty's buffers without a cleaner are not in the JDK's count, so they count twice.
+
+**Cost.** In a limit that its direct buffers will nearly fill, a seeder shares only hot code. A stopped seeder collects more often while it is short of room. We timed neither.
+
+**Tests.** `faults/seeding/seeder-outgrows-late-direct-buffers`, which failed before and runs by hand, in about six minutes. `MemoryBudgetTest` has the first change.

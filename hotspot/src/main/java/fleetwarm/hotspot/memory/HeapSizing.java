@@ -9,6 +9,7 @@ import fleetwarm.hotspot.machine.Raw;
 import fleetwarm.hotspot.machine.UnsupportedJvm;
 import fleetwarm.hotspot.vm.VmFlags;
 import fleetwarm.hotspot.vm.VmProcedure;
+import java.util.List;
 
 /** Steps in where the agent would leave the heap larger than plain java's. */
 public final class HeapSizing {
@@ -36,6 +37,11 @@ public final class HeapSizing {
 
   /** For what the service has yet to take outside its heap. */
   private static final long SPARED_BYTES = 96 << 20;
+
+  /** The least that G1 leaves free in a heap that is squeezed. The most is twice that. */
+  private static final int FREE_PERCENT = 5;
+
+  private List<Lowered> freeShares = List.of();
 
   private final boolean isSerial = VmFlags.isOn("UseSerialGC");
   private long size = Runtime.getRuntime().totalMemory();
@@ -89,7 +95,21 @@ public final class HeapSizing {
     if (isSerial && Runtime.getRuntime().totalMemory() <= LARGEST_CLEARED_BYTES) {
       collect();
     } else {
+      squeeze(/* isShort= */ true);
       reconsider();
+    }
+  }
+
+  /**
+   * While room is short, has G1 give back nearly all its free heap when it marks. It would keep up
+   * to 70%, and so all that the seeding has added.
+   */
+  public void squeeze(boolean isShort) {
+    if (freeShares.isEmpty() && !VmFlags.isGiven("MinHeapFreeRatio")) {
+      freeShares = List.of(new Lowered("MinHeapFreeRatio"), new Lowered("MaxHeapFreeRatio"));
+    }
+    for (int i = 0; i < freeShares.size(); i++) {
+      freeShares.get(i).lowerTo(isShort ? FREE_PERCENT * (i + 1L) : Long.MAX_VALUE);
     }
   }
 

@@ -1,5 +1,6 @@
 package fleetwarm.hotspot.memory;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -47,12 +48,14 @@ public final class MemoryBudget {
 
   private final Supplier<MemoryLimit.Reading> limit;
   private final Supplier<Heap> heap;
+  private final LongSupplier buffers;
 
   public MemoryBudget() {
-    this(new MemoryLimit(), new OwnHeap());
+    this(new MemoryLimit(), new OwnHeap(), new DirectBuffers());
   }
 
-  MemoryBudget(Supplier<MemoryLimit.Reading> limit, Supplier<Heap> heap) {
+  MemoryBudget(Supplier<MemoryLimit.Reading> limit, Supplier<Heap> heap, LongSupplier buffers) {
+    this.buffers = buffers;
     this.limit = limit;
     this.heap = heap;
   }
@@ -86,7 +89,10 @@ public final class MemoryBudget {
     long share = now.limit() / use.parts;
     if (use == Use.SEEDING) {
       // A heap is touched up to its size sooner or later, even if that leaves less than a tenth.
-      share = Math.min(share, takenBytes + besideHeap(now.room()) - COMPILE_BYTES);
+      // So are direct buffers whose size is given.
+      long unfilled = buffers.getAsLong();
+      sure -= unfilled;
+      share = Math.min(share, takenBytes + besideHeap(now.room()) - unfilled - COMPILE_BYTES);
     }
     return Math.max(share, takenBytes + sure / 2);
   }

@@ -63,6 +63,7 @@ final class MemoryGuard {
     // C2 and its reader draw out the pauses, for which G1 would double the heap.
     HeapSizing.fitInto(makesEntries() ? 0 : left);
     if (hasStopped) {
+      heap.squeeze(left < SeedingRoom.RESERVE_BYTES);
       CompileSize.inlineLittle(
           MemoryBudget.isTight(left < SeedingRoom.RESERVE_BYTES ? budget.besideHeap(left) : left));
     }

@@ -25,7 +25,19 @@ class MemoryBudgetTest {
     MemoryBudget budget =
         new MemoryBudget(
             () -> new MemoryLimit.Reading(480 * MIB, 420 * MIB),
-            () -> new MemoryBudget.Heap(400 * MIB, 400 * MIB, 10 * MIB));
+            () -> new MemoryBudget.Heap(400 * MIB, 400 * MIB, 10 * MIB),
+            () -> 0);
+
+    assertThat(budget.allowance(SEEDING, MIB)).isLessThan(MIB);
+  }
+
+  @Test
+  void allowance_directBuffersThatWillFillTheLimit_leavesASeederNothing() {
+    MemoryBudget budget =
+        new MemoryBudget(
+            () -> new MemoryLimit.Reading(718 * MIB, 380 * MIB),
+            () -> new MemoryBudget.Heap(256 * MIB, 100 * MIB, 100 * MIB),
+            () -> 320 * MIB);
 
     assertThat(budget.allowance(SEEDING, MIB)).isLessThan(MIB);
   }
@@ -33,7 +45,8 @@ class MemoryBudgetTest {
   @Test
   void allowance_noLimit_hasNoEnd() {
     MemoryLimit.Reading none = new MemoryLimit.Reading(MemoryLimit.NONE, MemoryLimit.NONE);
-    MemoryBudget budget = new MemoryBudget(() -> none, () -> new MemoryBudget.Heap(MIB, 0, 0));
+    MemoryBudget budget =
+        new MemoryBudget(() -> none, () -> new MemoryBudget.Heap(MIB, 0, 0), () -> 0);
 
     assertThat(budget.allowance(SEEDING, 500 * MIB)).isGreaterThan(1L << 50);
     assertThat(MemoryBudget.pauseNs(budget.room())).isGreaterThan(1L << 50);
@@ -52,6 +65,7 @@ class MemoryBudgetTest {
   private static MemoryBudget budget(long limit, long room, long heap, long touched) {
     return new MemoryBudget(
         () -> new MemoryLimit.Reading(limit * MIB, room * MIB),
-        () -> new MemoryBudget.Heap(heap * MIB, touched * MIB, touched * MIB));
+        () -> new MemoryBudget.Heap(heap * MIB, touched * MIB, touched * MIB),
+        () -> 0);
   }
 }
