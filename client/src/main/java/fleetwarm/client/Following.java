@@ -64,6 +64,7 @@ public final class Following {
   private final Backoff backoff;
   private final Budget budget;
   private final Patience patience = new Patience(ANSWER_MS);
+  private final Caution caution = new Caution();
   private final SidePolls side;
 
   private Nodes nodes;
@@ -142,7 +143,8 @@ public final class Following {
 
   /** Makes the next request. A relay may have advised in which order to ask the nodes. */
   public void ask(@Nullable List<Integer> advice, long nowNs) {
-    boolean goesBack = isConnected && emptyAnswers > 0 && isTimeToReturn(nowNs);
+    boolean goesBack =
+        isConnected && emptyAnswers > 0 && caution.lagMs() == 0 && isTimeToReturn(nowNs);
     List<Integer> order = advice != null ? advice : Race.inTurn(goesBack ? 0 : node, nodes.size());
     if (goesBack) {
       order.add(1, order.remove(node)); // If the first is still away, it stays where it is.
@@ -153,6 +155,7 @@ public final class Following {
     order = budget.restingLast(order, nowNs);
     Race race =
         new Race(nodes, order, budget, request(0), Answer.Segments.class, deadlineNs, random);
+    race.allowForLag(caution.lagMs());
     download = new Download(race, pace);
     hasMadeHeadway = false;
     boolean wasOutOfStep = isOutOfStep;
@@ -161,9 +164,10 @@ public final class Following {
       race.favourTheFirst();
     } else if (isConnected) {
       // A pack may be partial, or have taken long, so the poll after one is not a long poll.
-      int waitMs = justBooted ? 0 : nextWaitMs(wasOutOfStep);
+      int waitMs = justBooted || caution.isNew() ? 0 : nextWaitMs(wasOutOfStep);
       int slackMs = budget.isInDebt(nowNs) ? POLL_SLACK_IN_DEBT_MS : POLL_SLACK_MS;
-      int silenceMs = Math.min(waitMs, Heartbeat.INTERVAL_MS) + slackMs;
+      int silenceMs =
+          Math.min(waitMs, Heartbeat.INTERVAL_MS) + Math.max(slackMs, caution.slackMs());
       race.beginWithPoll(request(waitMs), silenceMs, nowNs);
     }
   }
@@ -172,7 +176,7 @@ public final class Following {
    * A crowd that has started or moved together would otherwise renew its polls together for good.
    */
   private int nextWaitMs(boolean wasOutOfStep) {
-    int waitMs = Heartbeat.waitMsAfter(emptyAnswers);
+    int waitMs = Heartbeat.waitMsAfter(caution.lagMs() > 0 ? 0 : emptyAnswers);
     isOutOfStep = waitMs == Heartbeat.LONGEST_WAIT_MS;
     return isOutOfStep && !wasOutOfStep
         ? waitMs - random.nextInt(waitMs - SHORTEST_LONG_POLL_MS)
@@ -243,7 +247,7 @@ public final class Following {
     return isDue;
   }
 
-  private Request request(int waitMs) {
+  private Request.Follow request(int waitMs) {
     Cursor cursor = new Cursor(reader.chain(), position, had);
     return new Request.Follow(config.fingerprint(), config.cohort(), cursor, waitMs, toldState);
   }
@@ -253,6 +257,9 @@ public final class Following {
     Event event = present.step(nowNs);
     if (wasRacing && (present.hasBegun() || event == Event.UNANSWERED)) {
       patience.took((nowNs - askedNs - present.race.heldNs()) / MS);
+      if (!isBooting()) {
+        caution.note(present.race, nowNs);
+      }
       meters.requests.addAndGet(present.race.asked);
       isUnanswered = !present.hasBegun();
       isOutOfStep &= present.race.asked == 1;

@@ -2,6 +2,7 @@ package fleetwarm.client;
 
 import fleetwarm.client.Exchange.Stage;
 import fleetwarm.protocol.Answer;
+import fleetwarm.protocol.Heartbeat;
 import fleetwarm.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,8 @@ final class Race {
   private final List<Runner> failed = new ArrayList<>();
 
   private @Nullable Exchange poll;
+  private int pollWaitMs;
+  private int leastSilenceMs;
   private boolean favoursTheFirst;
   private @Nullable Runner leader;
 
@@ -93,7 +96,8 @@ final class Race {
   }
 
   /** Gives the first node a request that it may hold. Only the others must answer at once. */
-  void beginWithPoll(Request itsRequest, int silenceMs, long nowNs) {
+  void beginWithPoll(Request.Follow itsRequest, int silenceMs, long nowNs) {
+    pollWaitMs = Math.min(itsRequest.waitMs(), Heartbeat.INTERVAL_MS);
     poll = nodes.poll(order.get(0), itsRequest, silenceMs, deadlineNs);
     runners.add(new Runner(order.get(0), poll, nowNs));
     asked++;
@@ -102,6 +106,29 @@ final class Race {
   /** For when the first node's answer is worth more. If another is quick, that costs no time. */
   void favourTheFirst() {
     favoursTheFirst = true;
+  }
+
+  /**
+   * Takes no node for silent within so long, as that would cost a second connection to it. Instead
+   * it asks one more than a minority at once.
+   */
+  void allowForLag(int lagMs) {
+    leastSilenceMs = lagMs;
+  }
+
+  /** How much longer the winner has taken than it was asked to; 0 without a winner. */
+  long latenessNs(long nowNs) {
+    if (leader == null) {
+      return 0;
+    }
+    long waitNs = leader.exchange.equals(poll) ? heldNs() + pollWaitMs * MS : 0;
+    return nowNs - leader.askedNs - waitNs;
+  }
+
+  /** How long it has been asking one node more than a minority; 0 if it has asked fewer. */
+  long soundNodesTimeNs(long nowNs) {
+    int last = nodes.size() / 2;
+    return last > 0 && runners.size() > last ? nowNs - runners.get(last).askedNs : 0;
   }
 
   /** Returns the winner once there is one. */
@@ -115,7 +142,10 @@ final class Race {
       return waits && nowNs - dueNs < 0 ? null : leader;
     }
     boolean isOverdue = !runners.isEmpty() && nowNs - deadlineNs - heldNs() >= 0;
-    boolean hasAskedMore = !isOverdue && askNext(nowNs);
+    boolean hasAskedMore = false;
+    while (!isOverdue && askNext(nowNs)) {
+      hasAskedMore = true;
+    }
     isLost = failed.size() == runners.size() || (isOverdue && isNoneAtWork());
     if (!isLost && !isOverdue && !hasAskedMore) {
       retry(nowNs);
@@ -224,7 +254,10 @@ final class Race {
   private boolean hasHadItsChance(int place, long nowNs) {
     Runner runner = runners.get(place);
     Stage stage = runner.exchange.stage;
+    boolean isHurried =
+        leastSilenceMs > 0 && place < nodes.size() / 2 && !runner.exchange.equals(poll);
     return stage == Stage.SILENT
+        || isHurried
         || failed.contains(runner)
         || (stage == Stage.BLOCKED && nowNs - runner.askedNs >= nodes.silenceMs() * MS);
   }
@@ -235,7 +268,7 @@ final class Race {
   }
 
   private Exchange ask(int node) {
-    int silenceMs = (asked++ == 0 ? 1 : 2) * nodes.silenceMs();
+    int silenceMs = Math.max((asked++ == 0 ? 1 : 2) * nodes.silenceMs(), leastSilenceMs);
     return nodes.ask(node, request, silenceMs, deadlineNs + heldNs());
   }
 

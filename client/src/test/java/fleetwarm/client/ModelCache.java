@@ -35,6 +35,7 @@ final class ModelCache {
     int bytesPerMs = 100_000;
     boolean losesHeartbeats;
     boolean losesEveryOtherHeartbeat;
+    boolean isFull;
     int delayMs;
     int breaksAfterSegments = Integer.MAX_VALUE;
     long sentBytes;
@@ -214,6 +215,7 @@ final class ModelCache {
       boolean isHeard = ms >= node.answerMs && node.health != Health.HANGS;
       if (isHeard && node.health == Health.REFUSES) {
         delayMs = node.delayMs;
+        isNodeFull = node.isFull;
         head = new Answer.Refused(Answer.Reason.NOT_READY, "catching up");
         stage = Stage.ANSWERED;
       } else if (isHeard && (isRevoked || ms >= asked.follow().waitMs() || !lacking().isEmpty())) {
