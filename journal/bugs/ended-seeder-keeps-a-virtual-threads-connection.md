@@ -1,4 +1,4 @@
-# An ended seeder keeps a virtual thread's connection (open)
+# An ended seeder keeps a virtual thread's connection
 
 **Found by** a model tester, who read 184e6d7f. It is a rest of [an older bug](ended-seeder-keeps-its-connections.md), and the case fails at 74232d59 too.
 
@@ -8,4 +8,6 @@
 
 **Cause.** By the code, `wire/Waits` finds only descriptors in a system call that is still going on. JDK 25's waiting poller watches other pollers, and not the sockets. A selector whose timeout has ended is in no system call. `epoll_pwait2`, which Netty can use, is not in its list either.
 
-**Test.** `faults/seeder/ended-seeder-keeps-a-virtual-threads-connection`, an expected failure.
+**Fix.** `wire/Waits` follows an epoll into those that it watches. If no library has a thread, it takes every epoll of the process. Beside such a thread, a selector between two waits is still missed.
+
+**Test.** `faults/seeder/ended-seeder-keeps-a-virtual-threads-connection`, which failed before the fix.

@@ -45,6 +45,9 @@ final class Departure {
       hasSessions = false;
       // A library may yet flush through any other at the halt.
       BitSet only = ForeignCode.isOnlyTheJdks() ? null : Waits.of(libraries.threadsOutside());
+      if (only != null && locks != null) {
+        Waits.addAllWatched(only); // No library has a thread that could wait there.
+      }
       Sessions.release(only, statistics);
     }
     return true;

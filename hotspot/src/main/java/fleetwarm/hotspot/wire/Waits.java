@@ -18,11 +18,18 @@ public final class Waits {
         // read, readv, accept, recvfrom and recvmsg.
         case "0", "19", "43", "45", "47" -> awaited.set(Integer.decode(call[1]));
         case "7" -> addPolled(Long.decode(call[1]), Integer.decode(call[2]), awaited);
-        case "232", "281" -> addWatched(Integer.decode(call[1]), awaited);
+        case "232", "281", "441" -> addWatched(Integer.decode(call[1]), awaited);
         default -> {}
       }
     }
     return awaited;
+  }
+
+  /** Adds all that any epoll watches, as a selector may have been stopped between two waits. */
+  public static void addAllWatched(BitSet awaited) {
+    for (int descriptor : Proc.descriptors()) {
+      addWatched(descriptor, awaited);
+    }
   }
 
   private static void addPolled(long list, int count, BitSet awaited) {
@@ -35,7 +42,11 @@ public final class Waits {
     String[] rows = Proc.ofDescriptor(epoll).split("\ntfd:", -1);
     for (int i = 1; i < rows.length; i++) {
       String row = rows[i].strip();
-      awaited.set(Integer.parseInt(row.substring(0, row.indexOf(' '))));
+      int watched = Integer.parseInt(row.substring(0, row.indexOf(' ')));
+      if (!awaited.get(watched)) {
+        awaited.set(watched);
+        addWatched(watched, awaited); // Virtual threads wait at an epoll of epolls.
+      }
     }
   }
 }
