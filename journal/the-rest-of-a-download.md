@@ -18,13 +18,15 @@ The list had been turned down because a node would build a pack for each followe
 
 - Followers of one node have read the same segments, so their lists lie inside each other. A follower takes any chain that leaves out over half of its list, and nothing else.
 - A channel builds one such pack at a time, and none while other packs wait for a permit. Past that, a follower starts over as before.
-- A follower tells only once it has read a segment of repeats, and only if it had four segments and four more are to come. So nodes whose packs agree never see a list. Nor does a node of an earlier release, since the follower has seen its revision by then.
+- A follower tells only once it has read a segment of which over an eighth are repeats, and only if it had four segments and four more are to come. So nodes whose packs agree never see a list. Nor does a node of an earlier release, since the follower has seen its revision by then.
 
 A chain that leaves variants out begins from a hash of their list. Otherwise its first segments could equal those of a whole pack, and a follower without those variants could go on in it.
 
 ## What failed
 
 The first client told again whenever a new chain brought repeats. In the simulation, a follower that had joined another's chain then asked for ever, since that chain had repeats of its own. A node is now told again only once a quarter more has come.
+
+It also waited for a segment of which most entries were repeats. By reading, a node with another order spreads them, so that much could come twice before that.
 
 ## What it costs
 

@@ -13,6 +13,9 @@ final class Arrivals {
   /** To read fewer segments again costs less than another request. */
   static final int WORTH_A_REQUEST = 4;
 
+  /** Another node's order may spread the repeats over all segments. */
+  private static final int ENTRIES_PER_REPEAT = 8;
+
   private long[] variants = new long[0];
   private int count;
   private int segments;
@@ -38,7 +41,7 @@ final class Arrivals {
     }
   }
 
-  /** Takes a segment's entries. Returns whether most of them had come before the chain began. */
+  /** Takes a segment's entries. Returns whether many of them had come before the chain began. */
   boolean add(List<Received> entries) {
     segments++;
     int repeats = 0;
@@ -52,7 +55,7 @@ final class Arrivals {
         variants[count++] = entry.variant();
       }
     }
-    return 2 * repeats > entries.size();
+    return ENTRIES_PER_REPEAT * repeats > entries.size();
   }
 
   Variants distinct() {
