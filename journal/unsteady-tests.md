@@ -73,3 +73,22 @@ The test now takes either outcome, from a client that does not follow. So each i
 The case now moves the JVM to one core before it counts. Its limit and its work are the same. With the bug put back, the deep thread slept 1,268 times.
 
 Two other failures were bugs of the product: [a side poll's old entries](bugs/side-poll-joins-a-large-edition.md), and [a double count](bugs/status-counts-a-moving-instance-twice.md).
+
+## Three runs, three different tests
+
+Three full runs in a row each failed one test: a PIN in random bytes, [a true line of the store's](bugs/test-rejects-a-compaction-that-met-the-damage.md), and [a name that the survivor lacked](bugs/case-wipes-the-majority-before-the-survivor-has-the-name.md). All three tests were wrong. We looked for more on a machine whose load was mostly over 100.
+
+| Method | Runs | Found |
+| --- | --- | --- |
+| Unit tests under `checks.stall` | 489, of 126 classes | [`WarmthTest`](bugs/status-counts-a-moving-instance-twice.md#again) once. `ProcessTest` three times, for want of any network but loopback. |
+| Integration tests under it, at idle priority | 49, of 47 classes | No race. Starved, `FuzzIT` saw its cache away and `WarmStartIT` ran out of time. Two classes lacked the archive, which our build had left out. |
+| Cases under it | 340, of 243 cases | No race. One debugger could not attach, and one starved fill ran out of time. |
+| Unit tests with no node and no process, repeated in one JVM | 3,696, of 74 classes | Nothing |
+| One member gets each publish 0.4 s or 0.7 s late | 98 of the nodes' tests, 110 of cases | [Two tests, and false words of `await`](bugs/two-tests-take-a-late-node-for-a-prompt-one.md) |
+| Reading | | [Two clusters on one port](bugs/two-test-clusters-can-draw-one-port.md), [a signal before its handler](bugs/test-signals-a-node-before-its-handler.md), and a second survivor |
+
+The late node was the best for its cost. It is a patch of ten lines, with which `Service.handle` puts off one member's publishes. It finds a race only where the test is quicker than the delay, so it found nothing in the cases, whose every step starts a JVM. The stalls never showed either failure that we knew of. To show the store's, we had to build its state by hand.
+
+Four cases pinned themselves to the first or the last core. With their twins on other JDKs, up to seven jobs could meet on one. Each now keeps to the core that it finds itself on. We did not measure what that gains. `busy-instance-blames-its-jdk` still allows 30 s for its second seeder, of which 10 s are the first one's wait for traffic.
+
+`InstallRacesTest` took 136 to 159 s in six full runs, so its set-up no longer stalls.

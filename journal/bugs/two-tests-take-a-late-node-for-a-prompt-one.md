@@ -9,4 +9,4 @@
 
 **Fix.** Both wait until every node has a save before they go on. The first starts its instance only then, and waits for its pack.
 
-**Test.** With the late node, each passed 6 runs of 6. The first then still failed 1 run of 3 of its whole class, so the order was not all of its cause. The false words were the product's, and a node now tells a build by its polls' name only while it has no code.
+**Test.** With the late node, each passed 6 runs of 6. The first then still failed 1 run of 3 of its whole class, so the order was not all of its cause. The false words were the product's, and a node now tells a build by its polls' name only while it has no code. With both changes it passed 21 runs of 21.

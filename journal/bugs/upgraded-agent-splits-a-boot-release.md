@@ -19,3 +19,5 @@
 **Fix.** The trait `code` has 160ad050's digest again. The order of the libraries is a trait of its own, so it still makes another build, of the same release.
 
 **Test.** `faults/cluster/upgraded-agent-splits-a-boot-release`, which failed before the fix, and `FingerprintTest`.
+
+**The case was unsteady.** A revoked release's seeder may hear of that before it has saved any code, and the case then could not run. A second reader, a model, found that, and so did a run of all checks. The case now takes the seeder's word too. Its names are those of snapshots, since any other version has come to stand for its release whatever the digest. With the fix taken out, all three of its checks fail.
