@@ -1,4 +1,4 @@
-# A restart makes a long lost node hold `await` again (open)
+# A restart makes a long lost node hold `await` again
 
 **Found by** a model tester, at 0719e5cf.
 
@@ -12,4 +12,8 @@
 
 **Seen:** 2 of 2, with the restart just after the death and five minutes after it. In the control, before that restart, `await` passes.
 
-**Test.** `faults/seeding/restart-makes-a-lost-node-count-again`, an expected failure that runs only when it is named.
+**Fix.** Each missing member goes by the lowest lag of the nodes that have heard it at all.
+
+**Test.** `faults/seeding/restart-makes-a-lost-node-count-again`, which runs by hand, and `WatchTest`.
+
+**What remains.** If every node has restarted since the loss, `await` must watch for the five minutes itself.

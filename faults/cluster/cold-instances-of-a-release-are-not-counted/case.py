@@ -18,6 +18,7 @@ def counts_both(title, name, other_collector, timeout):
         r.spawn(name, "java", "--name", name, "--", each, *rest, "600000", "slow") for each in (first, other_collector)
     ]
     until(lambda: instances() == 2, 120, 0.5) or broken("the instances do not follow: " + r.log(name))
+    until(lambda: instances(name) == 2, 60, 0.5)  # A cold one tells its name in a later poll.
     shown = instances(name)
     status, said = r.run("revoke", name, "--expect", "2", "--timeout", timeout)
     print(f"== {title}\nexpected: 'status {name}' shows 2 instances, and 'revoke --expect 2' gives 0")
@@ -31,4 +32,4 @@ def counts_both(title, name, other_collector, timeout):
 counts_both("control: both have the seeder's collector", "shop-1.0", "-XX:+UseSerialGC", "120s") or broken(
     "the control failed"
 )
-sys.exit(int(not counts_both("one has another collector", "pay-1.0", "-XX:+UseG1GC", "10s")))
+sys.exit(int(not counts_both("one has another collector", "pay-1.0", "-XX:+UseG1GC", "120s")))

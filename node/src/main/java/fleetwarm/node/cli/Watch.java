@@ -77,12 +77,18 @@ final class Watch {
     watchedMs = !hasMajority ? -1 : watchedMs < 0 ? 0 : watchedMs + nowMs - lookedAtMs;
     lookedAtMs = nowMs;
     long steady = steadyMs.values().stream().filter(ms -> ms >= Presence.MEMORY_MS).count();
-    long lost = ready.stream().mapToLong(Watch::longLostPeersOf).min().orElse(0);
+    long lost = longLostPeersOf(ready);
     areAllSteady = hasMajority && steady + lost >= ready.get(0).member().clusterSize();
   }
 
-  private static long longLostPeersOf(NodeStatus node) {
-    return node.peers().stream().filter(peer -> peer.lagMs() >= LOST_MS).count();
+  /** A node that has not heard a peer since its own start cannot tell how long that is gone. */
+  private static long longLostPeersOf(List<NodeStatus> nodes) {
+    Map<String, Long> lagsMs = new HashMap<>();
+    nodes.stream()
+        .flatMap(node -> node.peers().stream())
+        .filter(peer -> peer.lagMs() >= 0)
+        .forEach(peer -> lagsMs.merge(peer.name(), peer.lagMs(), Math::min));
+    return lagsMs.values().stream().filter(lagMs -> lagMs >= LOST_MS).count();
   }
 
   /** Whether the last look has read all that is saved. */

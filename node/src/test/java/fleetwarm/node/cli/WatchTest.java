@@ -85,6 +85,18 @@ class WatchTest {
   }
 
   @Test
+  void look_restartedNodeHasNeverHeardTheLostOne_goesByTheOther() {
+    lagMs = Watch.LOST_MS;
+    NodeAnswer old = survey(2).answers().get(0);
+    lagMs = -1;
+    NodeAnswer restarted = survey(2).answers().get(1);
+    List<Presence> told =
+        IntStream.range(0, 2).mapToObj(i -> new Presence(member(i), STEADY, List.of())).toList();
+    watch.see(new Survey(List.of(old, restarted)), new Attendees(told, List.of()), 0);
+    assertThat(watch.knowsWhatHasEnded()).isTrue();
+  }
+
+  @Test
   void look_nodesOfAnEarlierRelease_areWatchedByTheTool() {
     List<Census.Group> groups = List.of(new Census.Group(BUILD, "", 1));
     for (long nowMs : new long[] {0, STEADY}) {
