@@ -140,7 +140,7 @@ What these runs do not show:
 - **The clients had only two cores,** which they filled in most storms. With more they would press harder.
 - **Three times the load is less than three times the work.** A third of a core compiles for minutes, and that counts in the calm load. The five nodes even served all 12,000 followers calmly in the end. Publishers send larger batches, and never reached the pacer's floor.
 
-The case allows a start 10 s, and so [still fails beside many builds](bugs/thrice-the-calm-load-stops-the-cache.md).
+The case allows a start 10 s, and so failed beside many builds, until [the newest start went first](bugs/thrice-the-calm-load-stops-the-cache.md).
 
 ## Relapses
 
@@ -195,17 +195,4 @@ The hung disks had first run with 14,000 followers before these changes, at idle
 3. **Work that still grows.** A census and a scrape walk the followers, and each beat the followed builds. `revoke` of a name lists all builds, after it has saved the revocation.
 4. **[A lost voter](bugs/open-retire-keeps-its-build-from-saving.md)** still blocks its build.
 5. **Clients that are short of CPU time** are still late, [in a record](bugs/record-with-starved-clients-is-late.md) and [at a slow node](bugs/herd-stays-at-a-slow-node.md).
-6. **The limits on separate machines.** The question is at which load five nodes of full cores stop keeping the 2 s, and whether three times that breaks them. `faults/lib/crowd/load.py` drives one JVM of clients against any nodes. With `CACHE` and `KEY` set, and `N` as each client machine's number:
-
-   ```sh
-   load() { faults/lib/crowd/load.py ./fleetwarm "$CACHE" "$KEY" "$@"; }
-   load 'fill 0 20 0 3000 4000 4' 'fill 10000 10000 0 2 500 32'       # once: packs, and many builds
-   load 'probe 99999 600' 'watch 600'                                 # on a quiet machine
-   load 'follow 3000 0 20 200' "follow 1000 $((100 + N)) 1 200" \
-     "seed $((100 + N)) 300 1000 5 4000" "feed $((100 + N)) 30"       # followers, and each one's entries
-   load 'churn 0 8 20 30 300'                                         # herds
-   load "flood $((1000 * (N + 1))) 12 1000 40000 300"                 # publishers
-   load "follow 1500 $((10000 + 1500 * N)) 1500 100" 'sleep 300'      # followed builds
-   ```
-
-   Raise the load by adding JVMs. Meanwhile pause two nodes, restart all, and wipe one.
+6. **The limits on separate machines** have [an entry of their own](the-cache-at-its-limits.md).

@@ -8,6 +8,8 @@
 
 **Fix.** Each poll has a time at which its heartbeat is due, and beyond 1,000 followers those times are spread over the five beats. A heartbeat whose round was late comes with the next prompt one.
 
+A calm node now sends about a third as many packets again. That did not mend the failover at this size.
+
 **Test.** `RhythmTest`.
 
 **Cost.** A node with over 1,000 followers has a round with its peers at every beat, as it mostly had anyway.

@@ -8,7 +8,7 @@
 
 **Fix.** `Caution`. Once one node more than a minority has been late, a follower makes short polls on the connection that it has, and allows four of them twice the last lag. Then it asks the others again, with one connection each. A prompt answer or a lost race ends that.
 
-**Test.** `CautionTest`, and by hand `faults/cluster/reconnects-keep-a-full-link-full`, in which `tc` narrows the links.
+**Test.** `CautionTest`, and by hand `faults/cluster/reconnects-keep-a-full-link-full`, in which `tc` narrows the links. At 74232d59 they were still full after a minute, and now have room after 20 s.
 
 **Cost.** If a follower's own node stays late or dies just as the others become prompt, it can stay there for four late polls, or wait up to 8.5 s for one.
 

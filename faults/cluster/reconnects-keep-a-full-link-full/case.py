@@ -1,4 +1,4 @@
-"""Five nodes have links that their followers keep half full, and whose queues are long. Two pause for 20 s.
+"""Five nodes have links that their followers fill to three quarters, with long queues. Two pause for 20 s.
 
 The links stand for virtual networks, on which a packet costs as much as 2 KB, at a twentieth of their speed.
 """
@@ -6,7 +6,6 @@ import os
 import re
 import signal
 import subprocess
-import time
 
 from rig import CORES, Fleet, Nodes, broken, end, watch
 
