@@ -8,7 +8,7 @@
 | --- | --- |
 | The library has its own `syscall` instruction. | Each library is searched for those two bytes, and a function that has them is decoded from its start. The bytes outside any function, or an unknown instruction, count as a call. |
 | It was loaded before the watch. | The watch begins before the JVM loads its first library. Any unknown one that is there by then ends the claim. |
-| It loads another library, or generates code. | `dlopen` of a new file ends the claim, and so does executable memory. |
+| It loads another library, or generates code. | `dlopen` of a new file, or [by a search](bugs/library-gets-another-library-than-its-own.md), ends the claim, and so does executable memory. |
 | A critical downcall cannot wait for the discard. | The first downcall still ends the claim. |
 
 A service that loads no library, or only Netty's transport, gets no watch, so its C library stays as it is.

@@ -1,4 +1,4 @@
-# A library gets another library than its own (open)
+# A library gets another library than its own
 
 **Found by** a model tester, who read 670cdf6f. The case passes at 74232d59.
 
@@ -8,4 +8,8 @@
 
 **Cause.** `MappingWatch` first asks with `RTLD_NOLOAD` whether that library is loaded. That search starts from `heap.so`, so it ignores the caller's rpath and finds the link. glibc then seems to keep the name for the loaded file, since the real call gives that one.
 
-**Test.** `faults/agent/library-gets-another-library-than-its-own`, an expected failure.
+**Fix.** Only a whole path is probed, which means the same from anywhere. Any other name but the C library's ends the claim.
+
+**Cost.** A library that opens a loaded one by its bare name loses the code for buffers.
+
+**Test.** `faults/agent/library-gets-another-library-than-its-own`, which failed before.

@@ -29,7 +29,7 @@ Smaller programs fitted with the same late buffers: `javac` in 475 and 497 MiB, 
 
 So the cause is not the allowance alone, but also what it counts. After 16,000 requests and 250 MiB of buffers, the JVM's tracking showed a seeder 116 MB above plain `java`: 39 in its heap, 36 in metaspace, 22 in code and 19 elsewhere. The budget counts two thirds of the profiles and of the entries' code, and nothing of the heap.
 
-**Fix.** The part of a given `MaxDirectMemorySize` that is not yet filled counts as sure to be filled. And a seeder that has stopped has G1 give back all but a tenth of its free heap while under 96 MiB are left. With both, the seeder served in 718 MiB, with peaks of 688 and 688 on JDK 25 and 689 on JDK 21. We did not try the second change alone.
+**Fix.** The part of a given `MaxDirectMemorySize` that is not yet filled counts as sure to be filled. And a seeder that has stopped has G1 give back all but a tenth of its free heap while under 96 MiB are left. With both, the seeder served in 718 MiB, with peaks of 688 and 688 on JDK 25 and 689 on JDK 21. The case itself then passed with 675 of 706. We did not try the second change alone.
 
 **Left.** Nothing announces a library's own cache, or direct buffers with no given size. Only the heap is given back for those. Netty's buffers without a cleaner are not in the JDK's count, so they count twice.
 

@@ -41,10 +41,12 @@ final class MappingWatch {
 
   private final SharedObject library;
   private final JvmSymbols symbols;
+  private final int cLibrary;
 
   MappingWatch(SharedObject library, JvmSymbols symbols) {
     this.symbols = symbols;
     this.library = library;
+    cLibrary = addText("libc.so.6");
   }
 
   /**
@@ -100,6 +102,11 @@ final class MappingWatch {
       }
       case "dlopen" -> {
         p.jumpIf(p.low(p.argument(1), 4), Test.EQUAL, Word.of(ONLY_IF_LOADED), harmless);
+        p.jumpIfZero(p.argument(0), harmless);
+        Word order = library.call(p, "strcmp", p.argument(0), library.address(p, cLibrary));
+        p.jumpIfZero(p.low(order, 4), harmless);
+        // A search from here could give a name to another library than the caller's would find.
+        p.jumpIf(p.load(p.argument(0), 0, 1), Test.UNEQUAL, Word.of('/'), counts);
         Word loaded = library.call(p, "dlopen", p.argument(0), Word.of(ONLY_IF_LOADED));
         p.jumpIfZero(loaded, counts);
         library.call(p, "dlclose", loaded);
