@@ -11,7 +11,7 @@
 | Many different methods run | A large boot with small requests would never finish. Not built. |
 | Samples that find a thread in C2's code for the service | Chosen. The heat map takes them anyway. |
 
-A first release's seeder needs 32 such samples from at least 7 s after its last new code, or 3 s of its service's threads, beside what it needed before. Busy payments gives 130 to 190 a second, and the quiet spell is 10 s at least, so that costs it nothing. An heir skips the quiet spell only if it has run most of the last release's hot methods, and has had 32 samples or a quarter of a core in the last second.
+A first release's seeder needs 32 such samples from at least 7 s after its last new code, or 3 s of its service's threads, beside what it needed before. Busy payments gives 130 to 190 a second, and the quiet spell is 10 s at least, so that costs it nothing. An heir skips the quiet spell only if it has run most of the last release's hot methods, and has had 32 samples in the last second. We briefly let a quarter of a core do in their place, and an heir then finished in its boot in two of three runs. We suppose that compilers' threads which had just ended were counted as the service's.
 
 The quiet spell is a quarter of the seeder's age. That age is now at most its CPU time, so an idle hour no longer adds a quarter of an hour.
 
@@ -38,5 +38,6 @@ That rollout also had three cohorts, and at its commit a seeder with a short swe
 ## What remains
 
 - The service's own work passes for traffic, if it goes on for 7 s after the last new code: a busy timer, a very long boot, or some minutes of health checks. [No sensor can tell](evidence-for-await.md) those from requests.
+- An heir that is busy in a boot which has run most of the last release's hot methods still finishes without the quiet spell.
 - Traffic that ends within those 7 s leaves the seeder unfinished until more comes.
 - The JVM's threads are known by their names, so one of a later JDK's may count as the service's.

@@ -23,17 +23,11 @@ final class Progress {
   /** A busy service takes a tenth of a second for them, and a nearly idle one a second of work. */
   private static final int PROOF_SAMPLES = 32;
 
-  /**
-   * In place of those, in one second. Samples miss native code, and what the JDK's code inlines.
-   */
-  private static final long BUSY_NS = 250_000_000;
-
   private final long startNs;
   private int methods;
   private long grewAtNs;
   private long grewAtCpuNs;
   private long lastSamples;
-  private long lastServiceNs;
   private long serviceNsOfABoot;
   private long samplesOfABoot;
 
@@ -48,13 +42,11 @@ final class Progress {
    * Call it each second.
    *
    * @param cpuNs the time that the process has used
-   * @param serviceNs see {@link ServiceTime}
+   * @param serviceNs see {@link ServiceTime}. It stands in for samples, which miss native code.
    */
   Stance judge(Role.Output output, long cpuNs, long serviceNs, long nowNs) {
     int published = output.methods();
-    boolean isBusy =
-        output.samples() - lastSamples >= PROOF_SAMPLES || serviceNs - lastServiceNs >= BUSY_NS;
-    lastServiceNs = serviceNs;
+    boolean isBusy = output.samples() - lastSamples >= PROOF_SAMPLES;
     lastSamples = output.samples();
     if (output.isKnownTraffic() && isBusy && !output.hasMoreToCome() && published > 0) {
       return Stance.DONE;

@@ -69,6 +69,7 @@ class ProgressTest {
   @Test
   void judge_anHeirWhoseBootEndsInItsSweep_isNotDone() {
     busy(900, true, true, 20 * S, 20 * S);
+    serviceNs = S; // As when a compiler's thread has ended.
     assertThat(judge(900, false, true, 21 * S, 21 * S)).isEqualTo(Stance.SEEDING);
     assertThat(judge(900, false, true, 60 * S, 60 * S)).isEqualTo(Stance.IDLE);
   }
