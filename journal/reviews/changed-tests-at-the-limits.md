@@ -29,7 +29,7 @@ The other changes are as strict or stricter. These changed cases still fail at 7
 | --- | --- |
 | `upgraded-agent-splits-a-boot-release` | It could not run in 2 runs of 2, as a seeder heard of its revocation before it saved. Mended. |
 | `open-retire-blocks-a-revoke` | Its `revoke` had 3 s to beat the runoff. Mended. |
-| `long-boot-finishes-an-heir` | At d7f254fd the heir finished in its boot in 2 runs of 3, and at 0719e5cf in none of 5. 9a4e9868 lies between, and lets CPU time make an heir busy. The heir must also have taken its boot for known traffic, which nobody has explained. |
+| `long-boot-finishes-an-heir` | At d7f254fd the heir finished in its boot in 2 runs of 3, and at 0719e5cf in none of 5. 9a4e9868 lies between, and lets CPU time make an heir busy. The heir must also have taken its boot for known traffic, which nobody has explained. d6b551b8 took the CPU time out again, and the case then passed 5 runs of 5 under `checks.stall`. |
 
 ## Not read
 
